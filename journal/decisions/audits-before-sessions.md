@@ -34,12 +34,17 @@ Nor does silence on an old connection, which may be dead and show nothing of tha
 To stop for every lost debt would let a writer stop a set at will. Worse, a dropped intent leaves a debt that nobody can pay, and that can follow a plain outage.
 But a revert breaks every connection. So only a loss that the first audit on a connection finds keeps mounts out. Any other is mended while the set serves, as before,
 and `false_debts_stop_no_call_and_keep_no_file` passes unchanged. An audit used to wait for that mend. It now ends at once, or no session could open meanwhile.
-Servers used to learn of a finished mend only at their turn to run one, up to 2.5 s later. A test of inode numbers failed until they asked before that wait.
+Servers used to learn of a finished mend only at their turn to run one, up to 2.5 s later. A task now asks ten times a second while mounts are kept out.
 
 ## The early vote
 
 We had [turned down](stopping-in-doubt.md) holding such a vote back, since one that is in doubt must still get its answer. So it is sent, and the reply cache answers it if it has run.
 Otherwise it fails as it would have on time, and its client confirms the other votes and tries again. A client now also takes a set for unsure unless four servers say otherwise, since the other three could clear a restored set.
+
+## A wrong guess
+
+A test of inode numbers began to fail now and then. We blamed those late servers, and it passed once by luck. In truth a new mount's sessions now open at different times.
+Four served its lookup, so it took its directory's set for read-only, and put the new file on another. Placement now counts the sessions that are about to open.
 
 ## What it costs
 

@@ -168,6 +168,10 @@ impl Client {
         self.leader.is_writable(set)
     }
 
+    pub(crate) fn is_soon_writable(&self, set: SetId) -> bool {
+        self.leader.is_soon_writable(set)
+    }
+
     pub(crate) fn is_unadmitted(&self, set: SetId) -> bool {
         self.leader.is_unadmitted(set)
     }

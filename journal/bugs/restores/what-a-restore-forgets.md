@@ -27,7 +27,7 @@ To wait for another set would turn each double outage into a stop of the sound s
 
 - The set that has the evidence does not answer. The paused twin must serve while that is down, and within a second.
 - The mount was reverted too, with its connections and its clock. Its twin answers from its cache, with no message.
-- The deciding vote of a move arrives after the audit. Until then no node within reach has evidence, and the twin has only reconnected. To wait out that vote would cost every new session 5 s.
+- The deciding vote of a move arrives after the audit. Until then no node within reach has evidence, and the twin has only reconnected. To wait out that vote would cost every new session over 4 s.
 
 ## Inode numbers
 

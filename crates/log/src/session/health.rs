@@ -99,7 +99,7 @@ impl Sessions {
     }
 
     /// Whether a set would be short of servers even with those that are expected to answer soon.
-    pub(super) fn is_hopeless(&self, set: SetId, mode: Mode, now: Instant) -> bool {
+    pub(crate) fn is_hopeless(&self, set: SetId, mode: Mode, now: Instant) -> bool {
         // A server that answers pings but has not yet said welcome has just started, and soon will.
         let starting =
             set.servers().filter(|&server| self[server].is_opening() && self[server].lease_until > now);

@@ -57,6 +57,11 @@ impl Sessions {
         if self.config.host.is_none() { acknowledged } else { unchecked }.insert(write.lane().1, write);
     }
 
+    /// How many sessions this client has begun with the servers of a set.
+    pub(crate) fn count_begun(&self, set: SetId) -> u64 {
+        set.servers().map(|server| self[server].serial).sum()
+    }
+
     /// The last write in each lane that a set has acknowledged.
     pub(crate) fn receipts(&self, set: SetId) -> impl Iterator<Item = OpId> {
         self.rollbacks

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::census::{Census, IS_BLIND, Visit};
+use super::census::{Census, Visit};
 use super::life::run_first;
 use super::mappers::{Mappers, UNREAD_MAX, unless_ended};
 use super::watch::{Watch, try_read_proc};
@@ -24,6 +24,8 @@ use super::watch::{Watch, try_read_proc};
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// A thread that another tracer is just leaving cannot be stopped for a moment.
 const REFUSALS_MAX: u32 = 2;
+/// These find a program, the children that it had before it was stopped, and theirs. A later mapper is outrunning the census.
+const PLAIN_LISTINGS: u32 = 3;
 
 /// The programs go on when this is dropped.
 pub(super) struct Halt(Arc<Shared>);
@@ -32,6 +34,9 @@ struct Shared {
     watch: &'static Watch,
     mappers: Mappers,
     traced: Mutex<HashSet<Pid>>,
+    listings: AtomicU32,
+    /// A program has been met that may have got away.
+    has_missed: AtomicBool,
     is_complete: AtomicBool,
     is_over: AtomicBool,
 }
@@ -45,15 +50,16 @@ enum Verdict {
 
 impl Halt {
     pub(super) fn start(watch: &'static Watch, mappers: Mappers) -> Option<Self> {
-        let (traced, is_complete, is_over) = Default::default();
-        let halt = Self(Arc::new(Shared { watch, mappers, traced, is_complete, is_over }));
+        let (traced, listings, has_missed, is_complete, is_over) = Default::default();
+        let halt =
+            Self(Arc::new(Shared { watch, mappers, traced, listings, has_missed, is_complete, is_over }));
         let shared = halt.0.clone();
         thread::Builder::new().name("halter".into()).spawn(move || shared.keep_up()).ok().map(|_| halt)
     }
 
-    /// Whether every program that could reach the pages is known to be halted.
-    pub(super) fn is_complete(&self) -> bool {
-        self.0.is_complete.load(Ordering::Relaxed) && !*IS_BLIND
+    /// Strangers that come and go can keep a census from completing, so that alone is no failure.
+    pub(super) fn has_failed(&self) -> bool {
+        self.0.has_missed.load(Ordering::Relaxed) && !self.0.is_complete.load(Ordering::Relaxed)
     }
 }
 
@@ -74,7 +80,11 @@ impl Shared {
         run_first();
         let (mut census, own) = (Census::new(self.mappers.proc), self.clone());
         let hold = move |process, visit| own.hold_if_mapper(process, visit);
-        let mut take = || census.take(2 * UNREAD_MAX, || self.goes_on(), hold.clone());
+        let lists_again = || {
+            self.listings.fetch_add(1, Ordering::Relaxed);
+            self.goes_on()
+        };
+        let mut take = || census.take(2 * UNREAD_MAX, lists_again, hold.clone());
         self.is_complete.store(take(), Ordering::Relaxed);
         while self.goes_on() {
             self.traced.lock().retain(|thread| !pass_on_end(*thread));
@@ -92,14 +102,17 @@ impl Shared {
             Ok(_) => reported.recv_timeout(UNREAD_MAX).ok(),
             Err(_) => Some(self.judge(process)),
         };
+        let is_late = self.listings.load(Ordering::Relaxed) > PLAIN_LISTINGS;
+        self.has_missed.fetch_or(is_late && verdict == Some(Verdict::Mapper), Ordering::Relaxed);
         let (mut visit, mut stopped, mut refusals) = (Some(visit), HashSet::new(), 0);
         while verdict != Some(Verdict::Stranger) && self.goes_on() {
-            if verdict != Some(Verdict::Hidden) {
-                let is_halted = self.stop_all(process, &mut stopped);
-                refusals = if is_halted { 0 } else { refusals + 1 };
-                let must_die = refusals >= REFUSALS_MAX && verdict == Some(Verdict::Mapper);
-                let is_still = is_halted || must_die && kill_process(process, Signal::KILL).is_ok();
-                visit.take_if(|_| is_still);
+            let is_halted = verdict != Some(Verdict::Hidden) && self.stop_all(process, &mut stopped);
+            refusals = if is_halted { 0 } else { refusals + 1 };
+            let must_die = refusals >= REFUSALS_MAX && verdict == Some(Verdict::Mapper);
+            if is_halted || must_die && kill_process(process, Signal::KILL).is_ok() {
+                visit.take();
+            } else if refusals >= REFUSALS_MAX {
+                self.has_missed.store(true, Ordering::Relaxed);
             }
             thread::sleep(LOOK_EVERY);
             verdict = verdict.or_else(|| reported.try_recv().ok());

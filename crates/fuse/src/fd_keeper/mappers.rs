@@ -57,9 +57,11 @@ impl Mappers {
                 return Ok(false);
             }
             for thread in threads {
-                let maps = unless_ended(try_read_proc(self.proc, &format!("{thread}/maps")))?;
-                if !maps.is_empty() {
-                    return Ok(maps.lines().any(is_of_files));
+                let read = |name| unless_ended(try_read_proc(self.proc, &format!("{thread}/{name}")));
+                let is_mapper = read("maps")?.lines().any(is_of_files);
+                // The list is cut short if its thread ends.
+                if is_mapper || read("statm")?.starts_with(|digit| digit != '0') {
+                    return Ok(is_mapper);
                 }
             }
         }

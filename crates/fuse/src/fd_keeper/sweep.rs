@@ -6,7 +6,7 @@
 //!
 //! Exclusive leases have no limit on their pages, and each page with stores keeps a thread for as long as the mount is paused.
 //! So if their sweep is late, the programs that map those files are [halted](super::halt) until it ends.
-//! If it cannot be shown in time that all of them are, the connection is aborted.
+//! If one may have got away, the connection is aborted.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -23,6 +23,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::SWEEP_TIME_MAX;
 
+use super::census::IS_BLIND;
 use super::halt::Halt;
 use super::mappers::Mappers;
 use super::spares::Spares;
@@ -69,6 +70,9 @@ impl Sweeper {
         let queue = runs.iter().map(|it| (it.node, it.bytes.clone())).collect();
         let (shared, began) = (Arc::new(Mutex::new(Work { queue, ..Work::default() })), Instant::now());
         let mut halt = None;
+        // Pages that were served before their file was opened with `O_RDWR` can take a blind mount beyond its limit.
+        let bytes: u64 = runs.iter().map(|it| it.bytes.end - it.bytes.start).sum();
+        let needs_sight = *IS_BLIND && bytes > WRITABLE_PAGES_MAX * page_bytes();
         while halt.is_some() || began.elapsed() < SWEEP_TIME_MAX && !is_back() {
             if !self.keep_busy(&shared) {
                 return;
@@ -76,8 +80,8 @@ impl Sweeper {
             if !is_shared && began.elapsed() >= LATE_AFTER {
                 halt = halt.or_else(|| Halt::start(self.watch, Mappers::of(&runs, self.watch, self.proc)?));
             }
-            let is_safe = || is_shared || halt.as_ref().is_some_and(Halt::is_complete) || is_back();
-            if alarm.is_some() && began.elapsed() >= ABORT_AFTER && !is_safe() {
+            let has_failed = !is_shared && (needs_sight || halt.as_ref().is_none_or(Halt::has_failed));
+            if alarm.is_some() && began.elapsed() >= ABORT_AFTER && has_failed && !is_back() {
                 _ = io::stderr().write_all(b"1");
                 self.spares.drop_pages_after_abort();
             }

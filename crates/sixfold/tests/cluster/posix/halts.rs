@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -31,6 +31,7 @@ threading.Thread(target=count).start()";
 struct Mapper {
     process: Child,
     output: BufReader<ChildStdout>,
+    path: PathBuf,
     /// The same file on mount 1.
     there: File,
 }
@@ -47,7 +48,7 @@ impl Mapper {
         let mut process = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let mut output = BufReader::new(process.stdout.take().unwrap());
         output.read_line(&mut String::new()).unwrap();
-        Self { process, output, there }
+        Self { process, output, path: mount.join("file"), there }
     }
 
     fn halted(cluster: &Cluster) -> Self {
@@ -204,24 +205,37 @@ print(sum(state & 1 for state in states.raw[1::2]), flush=True), insider.communi
 }
 
 /// The chain begins shortly before the lease lapses, and each of its processes ends as soon as it has forked.
+/// They share their memory and files, so that none waits for the mount as it ends, and only a few exist at once.
 #[test]
 fn a_paused_mount_shows_no_page_to_a_program_that_keeps_forking_and_exiting() {
-    const CHAIN: &str = r#"#include <fcntl.h>
+    const CHAIN: &str = r#"#define _GNU_SOURCE
+#include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
+#include <signal.h>
 #include <stdio.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 #include <unistd.h>
-int main(int count, char **words) {
-    char *pages = mmap(0, 16 << 20, PROT_READ | PROT_WRITE, MAP_SHARED, open(words[count - 1], O_RDWR), 0);
+static char *pages, stacks[8192][1 << 15];
+static int links, left;
+static int run(void *unused) {
+    usleep(300);
+    while (!poll(&(struct pollfd){0, POLLIN}, 1, links < 8000 ? 0 : -1))
+        if (clone(run, stacks[++links + 1], CLONE_VM | CLONE_FILES | CLONE_PARENT, 0) > 0) return 0;
     unsigned char states[4096];
-    int left = 0;
+    mincore(pages, 16 << 20, states);
+    for (int page = 1; page < 4096; page += 2) left += states[page] & 1;
+    return dprintf(1, "%d\n", left);
+}
+int main(int count, char **words) {
+    pages = mmap(0, 16 << 20, PROT_READ | PROT_WRITE, MAP_SHARED, open(words[count - 1], O_RDWR), 0);
     for (int page = 0; page < 4096; page += 2) pages[page << 12] = '1';
     write(1, "\n", 1);
     sleep(4);
-    while (!poll(&(struct pollfd){0, POLLIN}, 1, 0)) if (fork() > 0) _exit(0);
-    mincore(pages, 16 << 20, states);
-    for (int page = 1; page < 4096; page += 2) left += states[page] & 1;
-    dprintf(1, "%d\n", left);
+    signal(SIGCHLD, SIG_IGN);
+    clone(run, stacks[1], CLONE_VM | CLONE_FILES | SIGCHLD, 0);
+    wait(0);
 }"#;
     let cluster = Cluster::up("--sets 1");
     fs::write(cluster.dir.join("chain.c"), CHAIN).unwrap();
@@ -233,10 +247,8 @@ int main(int count, char **words) {
             .unwrap()
             .success()
     );
-    // This reaps the chain, which would otherwise use up the machine's numbers.
-    let mut reaper = unshare("--pid --fork --kill-child bash -c");
-    reaper.args([r#""$0" "$@" | cat"#.as_ref(), cluster.dir.join("chain").as_os_str()]);
-    let answer = Mapper::under(reaper, &cluster, &cluster.path(0, "")).answer_after_a_pause(&cluster);
+    let chain = Command::new(cluster.dir.join("chain"));
+    let answer = Mapper::under(chain, &cluster, &cluster.path(0, "")).answer_after_a_pause(&cluster);
     assert_eq!(answer, "0\n", "a page is stale");
 }
 
@@ -256,6 +268,11 @@ fn assert_stores_outlast_a_pause(cluster: &Cluster, mut mapper: Mapper, mount: P
     kill_process(mount, Signal::CONT).unwrap();
     mapper.ask();
     mapper.process.wait().unwrap();
+    // Another machine that came before the stores are saved could end the lease, which has lapsed.
+    assert!(
+        enter(mount).arg("sync").arg(&mapper.path).status().unwrap().success(),
+        "the mount has been aborted"
+    );
     let saved = fs::read(cluster.path(1, "file")).unwrap();
     assert!(saved.iter().step_by(8192).all(|byte| *byte == b'1'), "a store is lost");
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_fs::inode::{FileLock, FileLockOwner};
-use sixfold_fs::{Client, Error, Locking, LogError, Result};
+use sixfold_fs::{Client, Error, HardWait, Locking, LogError, Result};
 use sixfold_protocol::message::{InodeRequest, Request};
 use sixfold_protocol::{InodeId, OpId, SET_SIZE};
 
 use super::readers_locks::reader_with_lock;
-use super::{Farm, LINE, MILLISECOND, SECOND, on_cases};
+use super::{Farm, LINE, MILLISECOND, SECOND, both_ways, on_cases};
 use crate::Verdict;
 use crate::world::{Frozen, NodeId, Stop, TrueTime};
 
@@ -169,7 +169,6 @@ fn a_client_that_has_only_read_notices_reverted_servers_that_have_restarted() {
 }
 
 #[test]
-#[ignore = "known issue: reader-misses-a-revert"]
 fn a_client_that_has_slept_since_its_one_read_notices_reverted_servers() {
     on_cases(4, |seed| {
         let mut scene = Writer::at_snapshot(seed, Locking::Home, true);
@@ -179,6 +178,39 @@ fn a_client_that_has_slept_since_its_one_read_notices_reverted_servers() {
         scene.mount = reader;
         assert_eq!(scene.read().unwrap(), LINE);
         scene.sleep_through(revert_and_restart, SECOND);
+        scene.check_refuses()
+    });
+}
+
+/// The only receipt that the reader has borrowed is of a write whose author has had no answer, and so trusts the reverted set.
+#[test]
+fn a_writer_that_has_had_no_answer_hides_no_revert_from_a_reader() {
+    on_cases(8, |case| {
+        let mut scene = Writer::at_snapshot(case, Locking::Home, true);
+        let (file, farm) = (scene.file, &mut scene.farm);
+        let (reader, author) = (farm.mount(), farm.mount());
+        for mount in [reader, author] {
+            farm.call(mount, async move |client| client.read(file, 0, 1).await);
+        }
+        let answers = Vec::from_iter((0..SET_SIZE).map(|server| (server, author)));
+        let links = both_ways(answers.iter().copied());
+        let append = move |client: Client| Box::pin(async move { client.append(file, LINE).await });
+        farm.world.network.block(&answers);
+        // The write is either retried after the revert, or fails before it.
+        let wait = if case % 2 == 0 { HardWait::default() } else { HardWait::soft() };
+        let _unanswered = farm.start(author, move |client| wait.around(append(client)));
+        farm.pass(50 * MILLISECOND);
+        farm.world.network.block(&links);
+        scene.mount = reader;
+        assert_eq!(scene.read().unwrap(), LINE);
+        let revert_and_write = |scene: &mut Writer| {
+            scene.farm.pass(30 * SECOND);
+            revert_and_restart(scene);
+            scene.farm.world.network.unblock(&links);
+            scene.farm.pass(5 * SECOND);
+            scene.farm.call(author, append);
+        };
+        scene.sleep_through(revert_and_write, SECOND);
         scene.check_refuses()
     });
 }

@@ -56,6 +56,7 @@ pub struct Client {
     /// The sets on whose answers the calls rest.
     rests_on: Vec<SetId>,
     debts: Debts,
+    wants_receipts: bool,
     far_votes: Option<Arc<FarVotes>>,
     shared: Arc<Shared>,
 }
@@ -87,6 +88,7 @@ impl Client {
             is_admitted: false,
             rests_on,
             debts: Debts::new(),
+            wants_receipts: false,
             far_votes: None,
             shared,
         }
@@ -103,6 +105,7 @@ impl Client {
             is_admitted: self.is_admitted,
             rests_on: self.rests_on.clone(),
             debts: self.debts.clone(),
+            wants_receipts: self.wants_receipts,
             far_votes: self.far_votes.clone(),
             shared: self.shared.clone(),
         }
@@ -134,6 +137,11 @@ impl Client {
         Self { debts, ..self }
     }
 
+    /// A clone whose resolves and questions to deciders have receipts.
+    pub(crate) fn wanting_receipts(&self) -> Self {
+        Self { wants_receipts: true, ..self.clone() }
+    }
+
     /// The same client, whose calls start only while these votes are known not to have been lost.
     pub(crate) fn after(self, votes: FarVotes) -> Self {
         Self { far_votes: Some(Arc::new(votes)), ..self }
@@ -158,6 +166,10 @@ impl Client {
     /// Whether this client reaches enough servers of a set to write there.
     pub fn is_writable(&self, set: SetId) -> bool {
         self.leader.is_writable(set)
+    }
+
+    pub(crate) fn is_soon_writable(&self, set: SetId) -> bool {
+        self.leader.is_soon_writable(set)
     }
 
     pub(crate) fn is_unadmitted(&self, set: SetId) -> bool {
@@ -267,6 +279,7 @@ impl Client {
             request.dependencies.insert(set, self.positions(set));
         }
         request.debts.extend(self.debts.iter().filter(|(set, _)| *set != inode.set()));
+        request.wants_receipt = self.wants_receipts;
         request.validate(inode, Sender::new(self.role(), self.id()))?;
         let properties = request.op.properties();
         let _admissions = match properties.needs_admission() && !self.is_admitted {

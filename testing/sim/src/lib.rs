@@ -91,6 +91,8 @@ pub enum Runs {
     Leases,
     /// Only one about contended names, which one seed in four draws.
     Names,
+    /// Only one in which crowds and lone holders change a few directories amid all the faults, which no seed draws.
+    Crowds,
     /// Only the two in which programs wait for file locks, which one seed in eight draws.
     Waits,
     /// Only one in which servers limp, which no seed draws.
@@ -118,6 +120,7 @@ pub fn simulate(seed: u64, runs: Runs, detail: Detail) -> Report {
         Runs::Drawn => run::run_seed,
         Runs::Leases => run::run_leases,
         Runs::Names => run::run_names,
+        Runs::Crowds => run::run_crowds,
         Runs::Waits => run::run_lock_waits,
         Runs::Limps => run::run_limps,
         Runs::Upgrades => run::run_upgrade,

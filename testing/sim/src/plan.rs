@@ -188,6 +188,21 @@ impl Plan {
         }
     }
 
+    /// The plan of a run in which crowds change a few directories through their homes, while any fault may strike, most often
+    /// between the steps of a change.
+    pub(crate) fn for_busy_directories(rng: &mut Rng) -> Self {
+        let mut plan = Self::for_popular_names(rng);
+        let mut faults = Vec::from_iter((0..rng.scale(1..6)).map(|_| rng.pick(Fault::ALL)));
+        faults.extend([rng.pick(Fault::LOSSES), rng.pick(&[Fault::Crash, Fault::Pause, Fault::LastWords])]);
+        plan.moves.retain(|it| *it != Move::Contend(Contention::FileLock));
+        plan.moves.extend((0..rng.usize(..6)).map(|_| Move::Contend(rng.pick(Contention::OF_A_FARM))));
+        let eager = rng.pick(&[0, 0, 1, 2]);
+        for (client, locking) in plan.lockings.iter_mut().enumerate() {
+            *locking = if client < eager { Locking::Eager } else { Locking::Home };
+        }
+        Self { scenario: Scenario::Storm(faults), sets: rng.usize(1..=2), bursts: 3, ..plan }
+    }
+
     /// The plan of a run in which servers limp or are missed by some clients, and something else may go wrong too.
     pub(crate) fn for_limps(rng: &mut Rng) -> Self {
         let limps = [Fault::BadLink, Fault::MissedServers, Fault::SlowDisk];

@@ -95,6 +95,16 @@ fn assert_reached(summary: &Summary, paths: &[&str]) {
 }
 
 #[test]
+fn promises_hold_while_crowds_change_a_few_directories_amid_all_the_faults() {
+    let summary = simulate_all(0..150, Runs::Crowds, 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert_reached(
+        &summary,
+        &["calls.crashed_with_a_forward", "client.repeats_stopped", "world.lone_holders"],
+    );
+}
+
+#[test]
 fn promises_hold_while_servers_limp() {
     let summary = simulate_all(0..100, Runs::Limps, 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);

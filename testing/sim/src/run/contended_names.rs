@@ -1,7 +1,8 @@
-//! Two runs in which many clients want one name.
+//! Runs in which many clients want one name.
 //!
 //! The other runs spread their calls over a dozen names, so a name's queue is seldom two long. In the first run here, bursts of
-//! every kind of call meet on two names. In the second, up to 40 clients replace one name as fast as they can.
+//! every kind of call meet on two names. In the second, up to 40 clients replace one name as fast as they can. In the
+//! third, crowds and lone holders have a directory in turn, amid all the faults.
 
 #[cfg(test)]
 mod staged;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use sixfold_fs::Rename;
 use sixfold_fs::inode::Kind;
+use sixfold_protocol::timing::ALONE_AFTER;
 
 use super::Run;
 use super::bursts::{CONTENDERS_MAX, Cue};
@@ -24,6 +26,8 @@ use crate::plan::Scenario;
 /// How often each client of a crowd replaces the name.
 const REPLACES_EACH: u8 = 4;
 const READERS: usize = 2;
+/// A client that makes and removes so many files alone is given its directory's lock.
+const LONE_FILES: u8 = 6;
 
 /// What a crowd has been through.
 #[derive(Debug, Default)]
@@ -35,12 +39,43 @@ struct Rush {
 
 impl Run {
     pub(super) fn play_contended_names(&mut self) -> Verdict {
+        self.set_up_for_everybody()?;
+        self.run_bursts()?;
+        self.check_aftermath()
+    }
+
+    /// Each crowd may find a directory's lock with a client that has just had the directory to itself.
+    pub(super) fn play_busy_directories(&mut self) -> Verdict {
+        self.set_up_for_everybody()?;
+        for _ in 0..3 {
+            if self.rng.bool() {
+                self.work_alone()?;
+            }
+            self.run_bursts()?;
+        }
+        self.check_aftermath()
+    }
+
+    fn set_up_for_everybody(&mut self) -> Verdict {
         self.set_up()?;
         for dir in self.workload.known.clone() {
             self.probe(self.tasks[0].node, Call::SetMode(dir, 0o777), Service::PROMPT)?;
         }
-        self.run_bursts()?;
-        self.check_aftermath()
+        Ok(())
+    }
+
+    fn work_alone(&mut self) -> Verdict {
+        self.pass(2 * ALONE_AFTER.least())?;
+        let node = self.rng.usize(self.world.servers()..self.world.nodes());
+        let place = Place { dir: self.workload.known[self.rng.usize(1..=2)], letter: b'o' };
+        for _ in 0..LONE_FILES {
+            for call in [Call::Create(place, self.workload.tag(), Kind::File), Call::Unlink(place)] {
+                self.probe(node, call, Service::TIED)?;
+            }
+        }
+        let holds = self.world.client(node).is_some_and(|client| client.is_ours(place.dir.inode));
+        self.world.tally.add("world.lone_holders", holds.into());
+        Ok(())
     }
 
     /// In half the runs, a few clients are lost in the middle, and perhaps a server.

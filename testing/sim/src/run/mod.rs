@@ -119,6 +119,12 @@ pub(crate) fn run_names(seed: u64, detail: Detail) -> Report {
     }
 }
 
+/// Runs the run in which crowds change a few directories amid all the faults.
+pub(crate) fn run_crowds(seed: u64, detail: Detail) -> Report {
+    let mut rng = Rng::with_seed(seed.rotate_left(56)).fork();
+    Run::new(Plan::for_busy_directories(&mut rng), rng, detail).follow_script(Run::play_busy_directories)
+}
+
 /// Runs the two runs in which programs wait for file locks: an orderly queue, and random calls.
 pub(crate) fn run_lock_waits(seed: u64, detail: Detail) -> Report {
     let mut dice = Rng::with_seed(seed.rotate_left(48)).fork();

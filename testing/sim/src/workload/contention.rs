@@ -36,6 +36,12 @@ pub(crate) enum Contention {
     FileLock,
     /// Clears a directory's vote slots. A retry may then fail, so only storms have this.
     Prune,
+    /// Makes a name that many want, and removes it whether or not that has worked.
+    LockFile,
+    /// Moves a file from one busy directory to a free name in the other, and back.
+    Shuttle,
+    /// Makes a directory in one busy directory, and moves it to the other, where it may replace an empty one.
+    MoveDirectory,
 }
 
 impl Contention {
@@ -55,6 +61,8 @@ impl Contention {
         Self::Obstruct,
         Self::Scratch,
     ];
+    /// What else a farm's machines do in the directories that they share.
+    pub(crate) const OF_A_FARM: &[Self] = &[Self::LockFile, Self::Shuttle, Self::MoveDirectory];
 }
 
 impl Workload {
@@ -95,6 +103,20 @@ impl Workload {
             Contention::Scratch => self.use_scratch_directory(draft, tag),
             Contention::FileLock => vec![Call::FileLock(self.likely(false), LockCall::draw(&mut self.rng))],
             Contention::Prune => vec![Call::Prune(dir)],
+            Contention::LockFile => {
+                let lock = Place { letter: b'l', ..name };
+                vec![Call::Create(lock, tag, Kind::File), Call::Unlink(lock)]
+            }
+            Contention::Shuttle => {
+                let [here, there] = popular.map(|it| Place { dir: it.dir, ..draft });
+                let moves =
+                    [(here, there), (there, here)].map(|it| Call::Rename(it.0, it.1, Rename::NoReplace));
+                [&[Call::Create(here, tag, Kind::File)], &moves[..]].concat()
+            }
+            Contention::MoveDirectory => {
+                let [here, there] = popular.map(|it| Place { letter: b'd', ..it });
+                vec![Call::Create(here, tag, Kind::Directory), Call::Rename(here, there, Rename::Replace)]
+            }
         }
     }
 

@@ -9,8 +9,8 @@ use sixfold_model::entries::LogEntries;
 use sixfold_model::forward::Forward;
 use sixfold_model::lives::Lives;
 use sixfold_model::names::scenarios::{
-    combinations, every_program, on_a_new_inode, on_a_popular_name, on_directories, on_files, search_each,
-    with_reads,
+    combinations, errands, every_program, on_a_new_inode, on_a_popular_name, on_directories, on_files,
+    search_each, with_closes, with_reads,
 };
 use sixfold_model::names::{Faults, Names, Read};
 use sixfold_model::pages::Pages;
@@ -57,6 +57,11 @@ fn search_names() -> Result<(), Counterexample> {
         "three calls on a popular name, and timeouts",
         combinations(&on_a_popular_name(), 3, Faults::Timeouts),
     )?;
+    for (title, menu) in [("files", on_files()), ("directories", on_directories())] {
+        let mixed = [errands(menu.clone()), menu.clone()].concat();
+        each(&format!("three errands or own calls on {title}"), combinations(&mixed, 3, Faults::None))?;
+        each(&format!("a close beside a call on {title}"), with_closes(&menu, &mixed, Faults::Timeouts))?;
+    }
     each("three calls on a new inode, and lost answers", on_a_new_inode(2, Faults::LostAnswers))?;
     for (how, read) in [("waits", Read::Waiting as fn(_) -> _), ("passes intents", Read::Passing)] {
         each(&format!("three calls, and a read that {how}"), with_reads(3, Faults::None, read))?;

@@ -7,8 +7,8 @@ use sixfold_model::names::Id::*;
 use sixfold_model::names::Question::{Lookup, Stat};
 use sixfold_model::names::scenarios::*;
 use sixfold_model::names::{
-    Call, Faults, Flaw, LEASE_IS_CURRENT, LINEARIZABLE, LINK_HAS_NAME, NAME_HAS_LINK, NO_LOOP, Names,
-    Program, Read, doubt, pointers,
+    AT_MOST_ONCE, Call, Faults, Flaw, LEASE_IS_CURRENT, LINEARIZABLE, LINK_HAS_NAME, NAME_HAS_LINK, NO_LOOP,
+    Names, Program, Read, doubt, pointers,
 };
 use sixfold_model::search::{NO_DEADLOCK, NO_LIVELOCK, Promise, search};
 
@@ -110,7 +110,11 @@ fn every_rule_about_records_is_needed() {
     breaks(VictimShowsNoVote, scenario([Unlink(b(P))], Death), NAME_HAS_LINK);
     breaks(UnbornVictimShowsVote, scenario([Create(c(Q)), Unlink(c(Q))], Death), LINK_HAS_NAME);
     breaks(VictimKeepsNoRecord, scenario([Unlink(a(P))], Death), NAME_HAS_LINK);
-    breaks(RecordCommitsAnyIntent, scenario([hinted(Unlink(b(P)), Some(F), None)], Death), NAME_HAS_LINK);
+    breaks(
+        RecordCommitsAnyIntent,
+        scenario([errand(hinted(Unlink(b(P)), Some(F), None))], Death),
+        NAME_HAS_LINK,
+    );
 }
 
 #[test]
@@ -139,19 +143,49 @@ fn every_rule_about_ranks_is_needed() {
 
 #[test]
 fn every_rule_about_the_queue_is_needed() {
-    // Both guess wrong, and so both queue.
-    let within = hinted(Rename(a(P), b(P)), Some(H), Some(F));
-    let between = hinted(Rename(b(Q), b(P)), Some(I), Some(H));
-    let exchange = Exchange(b(P), b(Q)).into();
+    let onto = |source| errand(Rename(source, b(P)));
+    let away = errand(Rename(b(P), b(Q)));
     for (flaw, programs, promise) in [
-        (QueuedWaitsByRank, [between, Exchange(a(P), b(Q)).into(), within], NO_DEADLOCK),
-        (QueuedVictimNeverWaits, [within, between, Link(F, b(Q)).into()], NO_LIVELOCK),
-        (LinkHasARank, [within, between, Link(G, b(Q)).into()], NO_DEADLOCK),
-        (DropsOnePlace, [Rename(c(P), b(P)).into(), within, exchange], NO_LIVELOCK),
-        (TrustsForecast, [within, exchange, between], NAME_HAS_LINK),
+        (QueuesBeforeSourceVotes, [onto(c(P)), onto(a(Q)), onto(a(Q))], NO_DEADLOCK),
+        (AwaitsOutcomeAhead, [onto(c(P)), onto(b(Q)), away], NO_DEADLOCK),
+        (AwaitsEmptyQueue, [onto(a(P)), onto(a(Q)), errand(Rename(b(P), a(Q)))], NO_DEADLOCK),
+        (LinkHasARank, [errand(hinted(Unlink(b(P)), Some(F), None)), onto(b(Q)), Link(G, b(Q)).into()], NO_DEADLOCK),
+        (QueuesForEver, [onto(a(Q)), away, onto(b(Q))], NO_LIVELOCK),
+        (TrustsForecast, [onto(c(P)), onto(c(P)), onto(a(P))], LINEARIZABLE),
     ] {
         breaks(flaw, without_faults(programs), promise);
     }
+}
+
+#[test]
+fn errands_are_atomic_and_end_beside_each_other_and_beside_eager_holders() {
+    for menu in [on_files(), on_directories()] {
+        let menu = [errands(menu.clone()), menu].concat();
+        for faults in [Faults::None, Death, Timeouts] {
+            hold(&format!("two calls, {faults:?}"), &combinations(&menu, 2, faults));
+        }
+    }
+}
+
+#[test]
+fn a_call_whose_home_is_lost_takes_effect_once() {
+    for menu in [on_files(), on_directories()] {
+        hold("a death", &with_closes(&menu, &errands(menu.clone()), Death));
+        hold("timeouts", &with_closes(&menu, &[], Timeouts));
+    }
+    hold("every fault", &with_closes(&on_files(), &[], LostResolves));
+}
+
+#[test]
+fn every_rule_about_errands_is_needed() {
+    let (rename, create) = (twice(Rename(b(P), c(Q)), Some(1)), twice(Create(c(Q)), None));
+    breaks(DecidesUnderOwnId, scenario(rename, Death), AT_MOST_ONCE);
+    breaks(RunsRequestInDoubt, scenario(rename, Death), AT_MOST_ONCE);
+    breaks(IgnoresDeadline, scenario(create, Timeouts), AT_MOST_ONCE);
+    let undone = [create[0], create[1], Unlink(c(Q)).into()];
+    breaks(CloseOnlyLooks, scenario(undone, Timeouts), AT_MOST_ONCE);
+    breaks(HeedsClosedErrand, scenario(rename, Timeouts), AT_MOST_ONCE);
+    breaks(ErrandGoesOnInDoubt, scenario([rename[0]], LostAnswers), NAME_HAS_LINK);
 }
 
 #[test]
@@ -199,7 +233,7 @@ fn every_rule_about_reads_is_needed() {
 fn every_rule_about_leases_is_needed() {
     for (flaw, program) in [
         (VoteKeepsNameLease, Create(c(Q)).into()),
-        (QueuedVoteKeepsNameLease, hinted(Unlink(b(P)), Some(F), None)),
+        (VoteKeepsNameLease, errand(Rename(b(Q), b(P)))),
         (VoteKeepsAttributeLease, Link(G, c(Q)).into()),
         (LeasesNameUnderIntent, Create(c(Q)).into()),
         (LeasesAttributesUnderIntent, Link(G, c(Q)).into()),

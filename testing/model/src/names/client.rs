@@ -1,16 +1,19 @@
 //! The client: it plans an attempt, asks for the votes, and adds up their answers.
 
+use super::errand::Mount;
 use super::state::{
-    Attempt, Ballot, Client, DIRECTORY, Edit, PARTS, Part, Refusal, Stage, State, Turn, Waits, Walk,
+    Attempt, Ballot, Client, DIRECTORY, Edit, PARTS, Part, Queueing, Refusal, Stage, State, Waits, Walk,
 };
 use super::tree::{Call, Id, Name, Outcome};
-use super::vote::{Stop, retargeted};
+use super::vote::Stop;
 use super::{Flaw, LINEARIZABLE, Names};
 use crate::search::Next;
 use crate::set::Set;
 
 /// Where ranks rise for ever, the most by which one may lead the lowest, so that the states are finite.
 const LEAD_MAX: u8 = 4;
+/// Any limit will do.
+const TIMES_QUEUED_MAX: u8 = 2;
 
 impl Names {
     pub(super) fn client_steps(&self, state: &State, client: usize, next: &mut Next<State>) {
@@ -29,6 +32,7 @@ impl Names {
                 self.look_up(state, client, refusal, next)
             }
             (Stage::Walking(walk), _) => self.walk(state, client, walk, next),
+            (Stage::Queueing, _) => self.queue_steps(state, client, next),
             (Stage::InDoubt(verdict), _) => self.find_outcome(state, client, verdict, next),
             (Stage::Pausing, _) => self.chmod(state, client, next),
             _ => {}
@@ -40,6 +44,8 @@ impl Names {
         let call = self.call(client);
         let linked = if let Call::Link(file, _) = call { Some(file) } else { None };
         call.names().into_iter().flatten().map(|name| name.0).chain(linked).all(|id| state.truth[id].is_alive)
+            && (!self.programs[client].is_afresh
+                || state.clients[client - 1].request.mount == Mount::BeginsAfresh)
     }
 
     /// Looks up the names of a removal or a rename, and goes on with what they lead to.
@@ -74,15 +80,19 @@ impl Names {
 
     fn begin(&self, state: &mut State, client: usize, entries: [Option<Id>; 2], are_hints: bool) {
         self.count_attempt(state, client);
+        let is_alone = self.queue(state, client).next().is_none();
         let this = &mut state.clients[client];
         this.allowed = this.allowed.union(state.truth.outcomes(self.call(client)));
         (this.looked_up, this.awaits, this.awaits_hold) = ((!are_hints).then_some(entries), None, None);
-        match self.plan(client, entries) {
+        match self.plan(client, entries, this.times_queued < TIMES_QUEUED_MAX, is_alone) {
             Ok(attempt) => {
                 (this.stage, this.attempt) = (Stage::Voting, attempt);
-                match self.has(Flaw::WalksBeforeVoting) {
-                    true => self.start_walk(state, client, 0),
-                    false => self.ask_next(state, client),
+                match self.flaw {
+                    Some(Flaw::WalksBeforeVoting) => self.start_walk(state, client, 0),
+                    Some(Flaw::QueuesBeforeSourceVotes) if attempt.queueing == Queueing::Later => {
+                        this.stage = Stage::Queueing
+                    }
+                    _ => self.ask_next(state, client),
                 }
             }
             Err(_) if are_hints => this.stage = Stage::Retrying(None),
@@ -104,8 +114,14 @@ impl Names {
         }
     }
 
-    /// Works out each inode's edits, and who decides.
-    fn plan(&self, client: usize, [found, moved]: [Option<Id>; 2]) -> Result<Attempt, Outcome> {
+    /// Works out each inode's edits, and who decides. An errand guesses its victim only if it `is_alone` on its name.
+    fn plan(
+        &self,
+        client: usize,
+        [found, moved]: [Option<Id>; 2],
+        may_queue: bool,
+        is_alone: bool,
+    ) -> Result<Attempt, Outcome> {
         let (call, mut attempt) = (self.call(client), Attempt::default());
         let (at_target, at_source) = match (call, found, moved) {
             (Call::Chmod(directory), ..) => {
@@ -130,6 +146,12 @@ impl Names {
         };
         let [Some(target), source] = call.names() else { unreachable!("only a chmod has no target") };
         let changes = [source.map(|it| (it, moved, at_source)), Some((target, found, at_target))];
+        let (program, keeps_source) = (self.programs[client], at_source.is_some());
+        let is_replace =
+            matches!(call, Call::Rename(..)) && !keeps_source && !moved.is_some_and(Id::is_directory);
+        if may_queue && program.home.is_some() && (is_replace || matches!(call, Call::Unlink(_))) {
+            attempt.queueing = Queueing::Later;
+        }
         attempt.parts[DIRECTORY].inode = target.0;
         for (Name(directory, name), from, to) in changes.into_iter().flatten() {
             add_edit(&mut attempt, directory, Edit::SetName { name, from, to });
@@ -137,6 +159,7 @@ impl Names {
         for (_, from, to) in changes.into_iter().flatten() {
             let Some(inode) = from.filter(|_| from != to) else { continue };
             match changes.into_iter().flatten().find(|(_, _, to)| *to == from) {
+                None if attempt.queueing == Queueing::Later && !is_alone => {}
                 None => add_edit(&mut attempt, inode, Edit::Unlink),
                 Some((Name(parent, _), ..)) if inode.is_directory() => {
                     add_edit(&mut attempt, inode, Edit::Move(parent))
@@ -157,12 +180,8 @@ impl Names {
             source.is_none() && matches!(second.edits, [Some(Edit::Birth(_) | Edit::Unlink), None]);
         let is_pair =
             may_decide && third.edits[0].is_none() && directory.edits().all(|it| it.name().is_some());
-        attempt.deciders = Set::below(1 + u8::from(is_pair && !self.programs[client].decides_alone));
-        let is_replace =
-            matches!(call, Call::Rename(..)) && at_source.is_none() && !moved.is_some_and(Id::is_directory);
-        if is_replace || matches!(call, Call::Unlink(_)) {
-            attempt.turn = Turn::Join;
-        }
+        attempt.deciders =
+            Set::below(1 + u8::from(is_pair && !program.decides_alone && program.home.is_none()));
         Ok(attempt)
     }
 
@@ -180,20 +199,27 @@ impl Names {
         }
     }
 
-    /// Asks the inodes that do not decide, or if all those have voted, the deciders.
-    fn ask_next(&self, state: &mut State, client: usize) {
+    /// Asks the inodes that do not decide. If all those have voted, it goes on to the queue or to the deciders.
+    pub(super) fn ask_next(&self, state: &mut State, client: usize) {
+        let attempt = &state.clients[client].attempt;
+        let unasked = attempt.used().filter(|(_, part)| part.ballot == Ballot::Unasked);
+        match Set::from_iter(unasked.map(|(index, _)| index as u8)).without(attempt.deciders) {
+            first if first.count() > 0 => self.ask(state, client, first),
+            _ if attempt.queueing == Queueing::Never => self.ask(state, client, attempt.deciders),
+            _ => state.clients[client].stage = Stage::Queueing,
+        }
+    }
+
+    pub(super) fn ask(&self, state: &mut State, client: usize, parts: Set) {
         let attempt = &mut state.clients[client].attempt;
-        let unasked: Set =
-            attempt.used().filter(|(_, it)| is_unasked(it)).map(|(index, _)| index as u8).collect();
-        let first = unasked.without(attempt.deciders);
-        for index in if first.count() > 0 { first } else { attempt.deciders }.iter().map(usize::from) {
+        for index in parts.iter().map(usize::from) {
             let (waits, deciders) = (self.waits(attempt, index), attempt.deciders);
             attempt.parts[index] = Part { ballot: Ballot::Asked, waits, deciders, ..attempt.parts[index] };
         }
         state.clients[client].stage = Stage::Voting;
     }
 
-    /// Rules 8 and 9.
+    /// Rule 8.
     fn waits(&self, attempt: &Attempt, voter: usize) -> Waits {
         let can_be_waited_for = |part: &Part| {
             let is_removal = part.inode.is_directory() && !self.has(Flaw::RemovalHoldsNothing);
@@ -204,10 +230,6 @@ impl Names {
         match self.flaw {
             Some(Flaw::AlwaysWaits) => Waits::Always,
             Some(Flaw::NeverWaits) => Waits::Never,
-            Some(Flaw::QueuedWaitsByRank) if attempt.turn == Turn::Take => Waits::ForLowerRanks,
-            Some(Flaw::QueuedVictimNeverWaits) if attempt.turn == Turn::Take => Waits::Never,
-            // The victim's vote can meet only a link, which ranks lowest and so never waits itself.
-            _ if attempt.turn == Turn::Take && voter == DIRECTORY => Waits::Never,
             _ if others.any(|(_, part)| can_be_waited_for(part)) => Waits::ForLowerRanks,
             _ => Waits::Always,
         }
@@ -216,14 +238,11 @@ impl Names {
     /// Goes on, if the client has all the answers that it is going to get.
     pub(super) fn take_answers(&self, state: &mut State, client: usize) {
         let Client { stage, attempt, .. } = state.clients[client];
-        let parts = || attempt.used().map(|(_, part)| part).filter(|part| !part.is_wrong_guess);
+        let parts = || attempt.used().map(|(_, part)| part);
         if stage != Stage::Voting || parts().any(|part| part.ballot == Ballot::Asked && !part.is_unheard) {
             return;
         }
         let directory = attempt.parts[DIRECTORY];
-        if let (Ballot::Queued(victim), Turn::Join) = (directory.ballot, attempt.turn) {
-            return self.take_turn(state, client, victim);
-        }
         let refusals = parts().filter_map(|part| match part.ballot {
             Ballot::Refused(refusal) if !part.is_unheard => Some(refusal),
             _ => None,
@@ -232,36 +251,25 @@ impl Names {
             self.abort(state, client, refusal);
         } else if parts().any(|part| part.is_unheard) {
             // Rule 4.
-            if directory.ballot == Ballot::Voted && !self.has(Flaw::DropsInDoubt) {
+            if directory.is_unheard && !self.has(Flaw::ErrandGoesOnInDoubt) {
+                self.leave_queue(state, client, false);
+                state.clients[client].stage = Stage::Returned;
+            } else if directory.ballot == Ballot::Voted && !self.has(Flaw::DropsInDoubt) {
                 state.clients[client].stage = Stage::InDoubt(None);
             } else {
+                self.leave_queue(state, client, false);
                 end_attempt(state, client, false, Stage::Returned);
             }
         } else if directory.edits[0] == Some(Edit::PauseNames) {
             state.clients[client].stage = Stage::Pausing;
         } else if directory.ballot == Ballot::Voted {
+            self.leave_queue(state, client, true);
             succeed(state, client);
         } else if self.has(Flaw::WalksBeforeVoting) {
             self.ask_next(state, client);
         } else {
             self.start_walk(state, client, 0);
         }
-    }
-
-    /// The directory has given the transaction a place in the queue, and forecast its victim.
-    fn take_turn(&self, state: &mut State, client: usize, victim: Option<Id>) {
-        let this = &mut state.clients[client];
-        let attempt = &mut this.attempt;
-        for part in attempt.parts.iter_mut().filter(|part| part.edits[0] == Some(Edit::Unlink)) {
-            (part.is_wrong_guess, part.verdicts[usize::from(false)]) = (true, true);
-        }
-        attempt.parts[DIRECTORY] = retargeted(attempt.parts[DIRECTORY], victim);
-        if let Some(victim) = victim {
-            add_edit(attempt, victim, Edit::Unlink);
-        }
-        (attempt.turn, attempt.deciders) = (Turn::Take, Set::of(DIRECTORY as u8));
-        (this.awaits, this.awaits_hold) = (None, None);
-        self.ask_next(state, client);
     }
 
     /// Begins the walk for the next moved directory among the parts from `first` on. If there is none, the voting goes on.
@@ -420,8 +428,12 @@ impl Names {
         });
     }
 
-    fn abort(&self, state: &mut State, client: usize, refusal: Refusal) {
+    pub(super) fn abort(&self, state: &mut State, client: usize, refusal: Refusal) {
         state.require(!state.clients[client].attempt.is_committed, LINEARIZABLE);
+        self.leave_queue(state, client, false);
+        if self.is_request_over(state, client) {
+            return end_attempt(state, client, false, Stage::Returned);
+        }
         end_attempt(state, client, false, Stage::Retrying(None));
         let looks_up = self.call(client).arrival(client).is_none();
         if self.programs[client].holds && refusal != Refusal::Conflict {
@@ -442,6 +454,7 @@ impl Names {
 
     fn fail(&self, state: &mut State, client: usize, error: Outcome) {
         state.require(state.clients[client].allowed.has(error as u8), LINEARIZABLE);
+        self.note_refusal(state, client);
         state.clients[client].stage = Stage::Returned;
     }
 }
@@ -464,16 +477,12 @@ fn end_attempt(state: &mut State, client: usize, committed: bool, then: Stage) {
 }
 
 /// Adds an edit to an inode's part, or gives the inode the first spare part.
-fn add_edit(attempt: &mut Attempt, inode: Id, edit: Edit) {
+pub(super) fn add_edit(attempt: &mut Attempt, inode: Id, edit: Edit) {
     let is_spare = |index: usize| index != DIRECTORY && attempt.parts[index].edits[0].is_none();
     let index = (0..PARTS).find(|&it| is_spare(it) || attempt.parts[it].inode == inode);
     let part = &mut attempt.parts[index.expect("no attempt has more parts")];
     part.edits[part.edits().count()] = Some(edit);
     part.inode = inode;
-}
-
-fn is_unasked(part: &Part) -> bool {
-    part.ballot == Ballot::Unasked && !part.is_wrong_guess
 }
 
 fn new_parent(part: &Part) -> Option<Id> {

@@ -3,9 +3,8 @@
 //! Finishers are not processes here. Once somebody can have reached a verdict on an intent, a resolve with that verdict
 //! may arrive at any later time. That covers any number of finishers, however slow.
 
-use super::state::{At, Attempt, Ballot, DIRECTORY, Edit, PARTS, Part, Stage, State};
+use super::state::{At, Attempt, Ballot, Client, DIRECTORY, Edit, PARTS, Part, Queueing, Stage, State};
 use super::tree::{IDS, Id, Inode};
-use super::vote::queue;
 use super::{Faults, Flaw, Names};
 use crate::search::Next;
 use crate::set::Set;
@@ -41,19 +40,12 @@ impl Names {
 
     pub(super) fn resolve_steps(&self, state: &State, at @ (client, _): At, next: &mut Next<State>) {
         let part = state.part(at);
-        let (Some(intent), inode) = (part.open_intent(), part.inode) else { return };
+        let (Some(_), inode) = (part.open_intent(), part.inode) else { return };
         for committed in [false, true].into_iter().filter(|&verdict| part.verdicts[usize::from(verdict)]) {
             let name = format_args!("client {client}'s intent on {inode:?} is resolved: {committed}");
             self.step(next, name, |new| {
                 set_resolved(new, at, committed);
-                if let Some(position) = intent.place {
-                    // Rule 10.
-                    let is_dropped =
-                        |&(other, _): &(u8, At)| other > position && !self.has(Flaw::DropsOnePlace);
-                    queue(state, part)
-                        .filter(is_dropped)
-                        .for_each(|(_, behind)| set_resolved(new, behind, false));
-                } else if committed && part.deciders.has(at.1 as u8) && self.needs_record(new, at) {
+                if committed && part.deciders.has(at.1 as u8) && self.needs_record(new, at) {
                     new.part_mut(at).record = Some(part.deciders.without(Set::of(at.1 as u8)));
                 }
                 if self.faults < Faults::LostResolves {
@@ -81,11 +73,12 @@ impl Names {
             && attempt.parts.iter().any(|it| it.intent.is_some())
         {
             self.step(next, format_args!("client {client} dies"), |state| {
-                // A request that arrives after the death might as well have arrived before it.
-                for part in &mut state.clients[client].attempt.parts {
-                    (part.ballot, part.verdicts) = (Ballot::Unasked, [false; 2]);
+                let home = self.programs[client].home;
+                let shares_fate =
+                    |&other: &usize| other == client || home.is_some() && self.programs[other].home == home;
+                for this in (0..self.programs.len()).filter(shares_fate) {
+                    die(&mut state.clients[this]);
                 }
-                state.clients[client].stage = Stage::Dead;
             });
         }
         if self.faults < Faults::Timeouts {
@@ -98,8 +91,9 @@ impl Names {
                 let name = format_args!("somebody asks {inode:?} about client {client}, and it says no");
                 self.step(next, name, |state| self.decide(state, at));
             }
-            // A client that never hears from the directory returns `EIO`, and does no more than one that is slow.
-            let is_awaited = stage == Stage::Voting && index != DIRECTORY && ballot == Ballot::Asked;
+            // A mount that never hears from the directory returns `EIO`, and does no more than one that is slow.
+            let goes_on = index != DIRECTORY || self.programs[client].home.is_some();
+            let is_awaited = stage == Stage::Voting && goes_on && ballot == Ballot::Asked;
             if self.faults >= Faults::LostAnswers && is_awaited && !is_unheard {
                 self.step(next, format_args!("client {client} will not hear from {inode:?}"), |state| {
                     state.part_mut(at).is_unheard = true;
@@ -197,6 +191,16 @@ impl Names {
             let part = state.part_mut((client, index));
             (part.ayes, part.verdicts) = (ayes, verdicts);
         }
+    }
+}
+
+/// A request that arrives after the death might as well have arrived before it.
+fn die(client: &mut Client) {
+    if client.stage != Stage::NotCalled {
+        for part in &mut client.attempt.parts {
+            (part.ballot, part.verdicts) = (Ballot::Unasked, [false; 2]);
+        }
+        (client.stage, client.attempt.queueing) = (Stage::Dead, Queueing::Never);
     }
 }
 

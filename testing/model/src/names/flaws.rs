@@ -45,16 +45,29 @@ pub enum Flaw {
     RemovalHoldsNothing,
     /// A `chmod`'s pause ranks like a transaction, and not above all.
     PauseHasARank,
-    /// Rule 9: a queued transaction waits for any intent that it outranks.
-    QueuedWaitsByRank,
-    /// Rule 9: a queued transaction does not even wait for a link on its victim.
-    QueuedVictimNeverWaits,
-    /// Rule 9: a link ranks like any transaction, and not below all. So a wrong guess's vote can be waiting for a link
-    /// that waits itself.
+    /// An errand's deciding vote runs under an id of the home's, and so leaves no reply for the mount.
+    DecidesUnderOwnId,
+    /// It may start after the request's deadline.
+    IgnoresDeadline,
+    /// A request that is sent again is run again, and only its deciding vote consults the reply cache.
+    RunsRequestInDoubt,
+    /// A close that finds no reply caches nothing.
+    CloseOnlyLooks,
+    /// A mount that has sent a close still heeds the errand's own answer.
+    HeedsClosedErrand,
+    /// A home that does not know what came of its deciding vote drops its intents.
+    ErrandGoesOnInDoubt,
+    /// An errand takes its place first, and asks its source afterwards.
+    QueuesBeforeSourceVotes,
+    /// An errand asks the directory only once the one ahead of it has its answer.
+    AwaitsOutcomeAhead,
+    /// An errand that can do nothing with the forecast keeps its intents while it waits for the queue to empty.
+    AwaitsEmptyQueue,
+    /// An errand takes a new place however many it has lost. So the oldest call can always be behind one that fails.
+    QueuesForEver,
+    /// A link ranks like any transaction, and not below all. So a victim's vote can wait for a link that waits itself.
     LinkHasARank,
-    /// Rule 10: the places behind a dropped one stay.
-    DropsOnePlace,
-    /// A queued transaction's last vote checks nothing.
+    /// The deciding vote of an errand that has a place checks nothing.
     TrustsForecast,
     /// Rule 11: a mover walks to the root first, and gets the votes afterwards.
     WalksBeforeVoting,
@@ -92,8 +105,6 @@ pub enum Flaw {
     ReadsPastOnce,
     /// A vote runs without recalling the leases on its names.
     VoteKeepsNameLease,
-    /// A transaction recalls those leases when it joins the queue, and not again when its turn comes.
-    QueuedVoteKeepsNameLease,
     /// A vote runs without recalling the lease on its inode's attributes.
     VoteKeepsAttributeLease,
     /// A name is leased while it has an intent.

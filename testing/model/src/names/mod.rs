@@ -4,15 +4,19 @@
 //! any request may be delayed for any time. The rules that are cited by number are those under "Transactions" in
 //! `docs/design/transactions.md`.
 //!
+//! A call is run by its own mount, as by an eager holder, or as an `errand` by a home, which keeps a `queue` for each name.
+//!
 //! Linearizability is checked against a reference tree, on which a call runs at the moment when its last decider votes.
 //! What the inodes store must then always equal the reference, once the committed intents are counted. An error, or the
 //! answer to a read, must be one that the reference had at some moment of the call.
 
 mod client;
 pub mod doubt;
+mod errand;
 mod finish;
 mod flaws;
 pub mod pointers;
+mod queue;
 mod reader;
 pub mod scenarios;
 mod state;
@@ -24,7 +28,7 @@ use std::fmt;
 pub use self::flaws::Flaw;
 use self::reader::Reader;
 pub use self::reader::{Question, Read};
-use self::state::{CLIENTS, DIRECTORY, PARTS, Stage, State};
+use self::state::{PARTS, Stage, State};
 pub use self::tree::{Call, Id, Name};
 use self::tree::{IDS, Tree};
 use crate::search::{Counterexample, Model, Next, Promise, require, search, search_to_the_end};
@@ -39,6 +43,8 @@ pub const NO_LOOP: Promise = "no directory is inside itself";
 /// By the reference.
 pub const LINEARIZABLE: Promise =
     "each call and each read takes effect whole, at one moment between its start and its end";
+/// However many homes it is sent to.
+pub const AT_MOST_ONCE: Promise = "a call takes effect once, or else never after it has been answered";
 /// Whenever a call takes effect.
 pub const LEASE_IS_CURRENT: Promise = "nothing changes under a read lease";
 
@@ -62,6 +68,10 @@ pub struct Program {
     pub call: Call,
     /// What its first attempt takes the target's name and the source's to lead to. Without these, it looks them up.
     pub hints: Option<[Option<Id>; 2]>,
+    /// The home that runs it as an errand, unless its mount runs it.
+    pub home: Option<u8>,
+    /// It is the call of the client before it, which the mount begins afresh once it has closed that errand.
+    pub is_afresh: bool,
     /// It never has two deciders, like a client that releases each lock after one operation.
     pub decides_alone: bool,
     /// It holds its names once an attempt has been outdated, without waiting for a second.
@@ -72,13 +82,23 @@ pub struct Program {
 
 impl From<Call> for Program {
     fn from(call: Call) -> Self {
-        Self { call, hints: None, decides_alone: false, holds: false, walks_with_four: false }
+        Self {
+            call,
+            hints: None,
+            home: None,
+            is_afresh: false,
+            decides_alone: false,
+            holds: false,
+            walks_with_four: false,
+        }
     }
 }
 
 impl fmt::Debug for Program {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:?}{}", self.call, if self.decides_alone { " with one decider" } else { "" })?;
+        write!(f, "{}", if self.is_afresh { " afresh" } else { "" })?;
+        self.home.map_or(Ok(()), |home| write!(f, " at home {home}"))?;
         write!(f, "{}", if self.holds { " with holds" } else { "" })?;
         write!(f, "{}", if self.walks_with_four { " with four servers" } else { "" })?;
         self.hints.map_or(Ok(()), |hints| write!(f, " by the hints {hints:?}"))
@@ -90,7 +110,7 @@ impl fmt::Debug for Program {
 pub enum Faults {
     /// Nobody ever times out, so nothing would break a deadlock.
     None,
-    /// One client may die at any step, and only its attempt is finished by others.
+    /// One mount or home may die at any step, and only its attempts are finished by others.
     Death,
     /// Anybody may finish any attempt at any time, and inodes without links are deleted. A client that has died is no
     /// different from one that is slow. Calls need not end, since every attempt may be aborted.
@@ -118,6 +138,7 @@ impl Model for Names {
                 self.resolve_steps(state, (client, part), next);
             }
             self.fault_steps(state, client, next);
+            self.request_steps(state, client, next);
         }
         self.upkeep_steps(state, next);
         self.reader_steps(state, next);
@@ -127,7 +148,7 @@ impl Model for Names {
         let mut tree = state.stored;
         for ((client, _), part) in state.intents() {
             let is_committed = state.clients[client].attempt.is_committed && !part.is_wrong_guess;
-            if part.intent.is_some_and(|it| it.place.is_none() && it.resolved.unwrap_or(is_committed)) {
+            if part.intent.is_some_and(|it| it.resolved.unwrap_or(is_committed)) {
                 part.edits().for_each(|edit| edit.make(&mut tree[part.inode]));
             }
         }
@@ -187,7 +208,7 @@ impl Names {
     fn settle(&self, state: &mut State) {
         self.follow_read(state);
         self.give_leases(state);
-        close_up_queues(state);
+        queue::close_up(state);
         for client in 0..self.programs.len() {
             self.forget_and_learn(state, client);
             let awaits = state.clients[client].awaits;
@@ -200,22 +221,11 @@ impl Names {
                 Stage::Returned | Stage::Dead => {
                     (this.allowed, this.looked_up, this.awaits) = (Set::default(), None, None);
                     this.attempts *= u8::from(this.attempt.has_remains());
-                    this.awaits_hold = None;
+                    (this.awaits_hold, this.times_queued) = (None, 0);
                     state.set_hold(client, None);
                 }
                 _ => this.allowed = this.allowed.union(state.truth.outcomes(self.call(client))),
             }
-        }
-    }
-}
-
-/// Renumbers the places from 0. Those of different names are numbered together, which keeps the order of each.
-fn close_up_queues(state: &mut State) {
-    let places: [_; CLIENTS] = std::array::from_fn(|client| state.part((client, DIRECTORY)).intent?.place);
-    for (client, place) in places.into_iter().enumerate() {
-        if let Some(intent) = state.part_mut((client, DIRECTORY)).intent.as_mut() {
-            intent.place =
-                place.map(|own| places.iter().flatten().filter(|&&other| other < own).count() as u8);
         }
     }
 }

@@ -87,19 +87,46 @@ pub fn on_directories() -> Vec<Program> {
     calls.map(Program::from).into()
 }
 
-/// Replaces and unlinks of `P/b`, with right and wrong guesses, and calls that pass their queue or hold up their victims.
+/// The same program, as an errand of the usual home.
+pub fn errand(program: impl Into<Program>) -> Program {
+    Program { home: Some(0), ..program.into() }
+}
+
+/// The same programs, as errands of the usual home. A `chmod` is none.
+pub fn errands(programs: Vec<Program>) -> Vec<Program> {
+    programs.into_iter().filter(|it| !matches!(it.call, Chmod(_))).map(errand).collect()
+}
+
+/// An errand, and the same call as its mount begins it afresh at the next `home`, or else by itself.
+pub fn twice(call: Call, home: Option<u8>) -> [Program; 2] {
+    [errand(call), Program { home, is_afresh: true, ..call.into() }]
+}
+
+/// Errands that replace and unlink `P/b`, and calls that pass their queue or hold up their sources and victims.
 pub fn on_a_popular_name() -> Vec<Program> {
     vec![
-        Rename(c(P), b(P)).into(),
-        Rename(a(Q), b(P)).into(),
-        hinted(Rename(a(P), b(P)), Some(H), Some(F)),
-        hinted(Rename(c(P), b(P)), None, Some(I)),
-        hinted(Rename(b(Q), b(P)), Some(I), Some(H)),
-        hinted(Unlink(b(P)), Some(F), None),
+        errand(Rename(c(P), b(P))),
+        errand(Rename(a(P), b(P))),
+        errand(Rename(a(Q), b(P))),
+        errand(Rename(b(Q), b(P))),
+        errand(hinted(Unlink(b(P)), Some(F), None)),
+        errand(Rename(b(P), b(Q))),
+        Program { home: Some(1), ..Rename(b(Q), b(P)).into() },
         Exchange(b(P), b(Q)).into(),
-        Link(F, b(Q)).into(),
+        Exchange(c(P), b(Q)).into(),
         Link(G, b(Q)).into(),
     ]
+}
+
+/// Each of these calls [`twice`], alone or beside one of the `others`.
+pub fn with_closes(calls: &[Program], others: &[Program], faults: Faults) -> Vec<Names> {
+    let beside = |pair: [Program; 2]| {
+        let others = others.iter().map(Some).chain([None]);
+        others.map(move |other| scenario(pair.into_iter().chain(other.copied()), faults))
+    };
+    let calls =
+        errands(calls.to_vec()).into_iter().flat_map(|it| [None, Some(1)].map(|home| twice(it.call, home)));
+    calls.flat_map(beside).collect()
 }
 
 /// Calls with hints that are wrong in every way, and calls that have one decider where they might have two.
@@ -135,8 +162,8 @@ pub fn with_holds() -> Vec<Program> {
         holding(Rename(b(P), b(Q)), H, I),
         holding(Exchange(b(P), a(R)), S, F),
         Rename(b(Q), b(P)).into(),
-        hinted(Rename(c(P), b(P)), None, Some(I)),
-        Unlink(b(P)).into(),
+        errand(Rename(c(P), b(P))),
+        errand(Unlink(b(P))),
         Link(G, b(Q)).into(),
         Chmod(P).into(),
     ]

@@ -1,5 +1,6 @@
 //! What the inodes store, and how far each client has come.
 
+use super::errand::Request;
 use super::reader::Reader;
 use super::tree::{IDS, Id, Inode, NAMES, Outcome, Tree, subdirectories};
 use crate::search::Promise;
@@ -85,8 +86,6 @@ pub(super) enum Ballot {
     /// The request is on its way, or is waiting at the inode.
     Asked,
     Voted,
-    /// With what the name will lead to by the transaction's turn.
-    Queued(Option<Id>),
     Refused(Refusal),
 }
 
@@ -99,19 +98,21 @@ pub(super) enum Waits {
     Always,
 }
 
-/// How the directory's vote treats the queue for the target's name.
+/// What an attempt has to do with its home's queue for the target's name.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(super) enum Turn {
+pub(super) enum Queueing {
     #[default]
-    Pass,
-    Join,
-    Take,
+    Never,
+    /// It has at most guessed its victim.
+    Later,
+    /// It has a place, with so many ahead of it.
+    At(u8),
+    /// It has lost its place.
+    Dropped,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(super) struct Intent {
-    /// If this is only a place in the queue, how many are ahead of it.
-    pub(super) place: Option<u8>,
     /// The verdict of a resolve that has run, but whose log entry is deferred and so can be lost.
     pub(super) resolved: Option<bool>,
 }
@@ -128,7 +129,7 @@ pub(super) struct Part {
     pub(super) ballot: Ballot,
     /// The client will never get the answer.
     pub(super) is_unheard: bool,
-    /// The client took this inode for the victim, and has since been told of another.
+    /// The client took this inode for the victim, and its place has since given it another.
     pub(super) is_wrong_guess: bool,
     pub(super) intent: Option<Intent>,
     /// The inode has raised its abort watermark above the attempt, or the new inode's lock term has ended.
@@ -151,9 +152,9 @@ impl Part {
         self.intent.filter(|intent| intent.resolved.is_none())
     }
 
-    /// Whether there is an open intent with such an edit. A place in the queue holds nothing.
+    /// Whether there is an open intent with such an edit.
     pub(super) fn holds(&self, test: impl Fn(Edit) -> bool) -> bool {
-        self.open_intent().is_some_and(|intent| intent.place.is_none()) && self.edits().any(test)
+        self.open_intent().is_some() && self.edits().any(test)
     }
 
     pub(super) fn has_remains(&self) -> bool {
@@ -166,7 +167,7 @@ pub(super) struct Attempt {
     /// Those without edits are spare.
     pub(super) parts: [Part; PARTS],
     pub(super) deciders: Set,
-    pub(super) turn: Turn,
+    pub(super) queueing: Queueing,
     /// The directory has cleared its vote slots since the attempt began, and shows it.
     pub(super) is_pruned: bool,
     /// The parts that have ever voted. No rule may look at this or at the next field.
@@ -205,6 +206,8 @@ pub(super) enum Stage {
     Retrying(Option<(Outcome, [Option<Id>; 2])>),
     Voting,
     Walking(Walk),
+    /// It is about to take a place, or to ask the directory from that place.
+    Queueing,
     /// The second decider's answer is lost. With what that decider has said since.
     InDoubt(Option<bool>),
     /// A `chmod` that waits for the intents that came before its pause.
@@ -213,7 +216,7 @@ pub(super) enum Stage {
     Dead,
 }
 
-/// A client makes one call, in one attempt after another.
+/// A client runs one call, in one attempt after another. It is the mount that has made the call, or a home.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(super) struct Client {
     pub(super) stage: Stage,
@@ -228,6 +231,10 @@ pub(super) struct Client {
     pub(super) hold: Option<u8>,
     /// The client whose hold has refused it. That hold must go before the next attempt.
     pub(super) awaits_hold: Option<u8>,
+    /// How many of its attempts have gone to a queue.
+    pub(super) times_queued: u8,
+    /// If a home runs the call, how things stand between the mount and the directory.
+    pub(super) request: Request,
     /// What the reference could have returned at some moment of the call. No rule may look at this.
     pub(super) allowed: Set,
 }
@@ -279,7 +286,7 @@ impl State {
     pub(super) fn view_with(&self, id: Id, is_made: impl Fn(usize, Intent) -> bool) -> Inode {
         let mut inode = self.stored[id];
         for ((client, _), part) in self.intents_on(id) {
-            if part.intent.is_some_and(|intent| intent.place.is_none() && is_made(client, intent)) {
+            if part.intent.is_some_and(|intent| is_made(client, intent)) {
                 part.edits().for_each(|edit| edit.make(&mut inode));
             }
         }

@@ -1,7 +1,7 @@
 //! What an inode does when it is asked for its vote.
 
 use super::state::{
-    ATTRIBUTES, At, Ballot, CLIENTS, DIRECTORY, Edit, Intent, Part, Refusal, State, Turn, Waits,
+    ATTRIBUTES, At, Ballot, CLIENTS, DIRECTORY, Edit, Intent, Part, Queueing, Refusal, State, Waits,
 };
 use super::tree::{IDS, Id, Inode, NAMES, Name, Outcome};
 use super::{Call, Flaw, LEASE_IS_CURRENT, LINEARIZABLE, Names};
@@ -27,12 +27,12 @@ impl Names {
     pub(super) fn vote_steps(&self, state: &State, at @ (client, _): At, next: &mut Next<State>) {
         let Part { inode, ballot: Ballot::Asked, .. } = *state.part(at) else { return };
         let answer = self.answer(state, at);
-        if matches!(answer, Err(Stop::Waits)) {
+        if matches!(answer, Err(Stop::Waits)) || self.is_behind_a_vote(state, at) {
             return;
         }
         self.step(next, format_args!("{inode:?} answers client {client}: {answer:?}"), |state| {
             state.part_mut(at).ballot =
-                answer.unwrap_or_else(|stop| Ballot::Refused(state.heed(client, stop)));
+                answer.map_or_else(|stop| Ballot::Refused(state.heed(client, stop)), |()| Ballot::Voted);
             if answer.is_ok() {
                 self.write(state, at);
             }
@@ -40,40 +40,27 @@ impl Names {
         });
     }
 
-    fn answer(&self, state: &State, at @ (client, index): At) -> Result<Ballot, Stop> {
-        let (part, turn) = (state.part(at), state.clients[client].attempt.turn);
+    pub(super) fn answer(&self, state: &State, at @ (client, index): At) -> Result<(), Stop> {
+        let part = state.part(at);
+        if index == DIRECTORY && self.is_request_over(state, client) {
+            return Err(Stop::Refused(Refusal::Conflict));
+        }
         let is_birth = part.edits().any(Edit::is_birth);
         let heeds_bar = !self.has(if is_birth { Flaw::BirthInAnyTerm } else { Flaw::NoAbortWatermark });
         if part.is_barred && part.deciders.has(index as u8) && heeds_bar {
             return Err(Stop::Refused(Refusal::Conflict));
         }
         let in_the_way = |laid| part.edits().any(|edit| self.conflicts(edit, laid, part.inode));
-        let is_clear = self.wait_by_rank(state, client, part.inode, part.waits, in_the_way);
-        if turn == Turn::Take && index == DIRECTORY {
-            part.open_intent().ok_or(Stop::Refused(Refusal::Conflict))?;
-            if queue(state, part).min().is_some_and(|(_, first)| first != at) {
-                return Err(Stop::Waits);
-            }
-        }
-        if turn != Turn::Take {
-            self.give_way_to_holds(state, client, part)?;
-            self.give_way_to_places(state, at)?;
-        }
-        is_clear?;
+        self.give_way_to_holds(state, client, part)?;
+        self.wait_by_rank(state, client, part.inode, part.waits, in_the_way)?;
         if state.is_held(part.inode, Edit::is_birth) {
             return Err(Stop::Waits);
         }
-        let inode = state.view(part.inode);
-        match turn {
-            Turn::Join if index == DIRECTORY => {
-                if let Some(victim) = join_queue(state, part, &inode)? {
-                    return Ok(Ballot::Queued(victim));
-                }
-            }
-            Turn::Take if index == DIRECTORY && self.has(Flaw::TrustsForecast) => return Ok(Ballot::Voted),
-            _ => {}
+        let has_place = matches!(state.clients[client].attempt.queueing, Queueing::At(_));
+        if has_place && index == DIRECTORY && self.has(Flaw::TrustsForecast) {
+            return Ok(());
         }
-        check(part.edits(), &inode).map(|()| Ballot::Voted)
+        check(part.edits(), &state.view(part.inode))
     }
 
     /// Whether an edit of an inode must keep clear of one that is laid there.
@@ -131,19 +118,6 @@ impl Names {
         }
     }
 
-    /// Rule 12, for a vote that would pass a queue.
-    fn give_way_to_places(&self, state: &State, (client, index): At) -> Result<(), Stop> {
-        let (part, turn) = (state.part((client, index)), state.clients[client].attempt.turn);
-        let joined = (turn == Turn::Join && index == DIRECTORY).then(|| target(part).0);
-        let passes = |name| Some(name) != joined && part.edits().any(|edit| edit.name() == Some(name));
-        let is_in_the_way = |&((other, _), place): &(At, &Part)| {
-            place.open_intent().is_some_and(|intent| intent.place.is_some())
-                && passes(target(place).0)
-                && rank_of_call(state, other) > rank_of_call(state, client)
-        };
-        state.intents_on(part.inode).find(is_in_the_way).map_or(Ok(()), |(at, _)| Err(Stop::Outranked(at)))
-    }
-
     fn rank(&self, state: &State, client: usize) -> (u8, usize) {
         match self.call(client) {
             Call::Link(..) if !self.has(Flaw::LinkHasARank) => (0, 0),
@@ -152,17 +126,11 @@ impl Names {
         }
     }
 
-    /// Writes the log entry for a vote, or for a place in the queue.
+    /// Writes the log entry for a vote.
     fn write(&self, state: &mut State, at @ (client, index): At) {
-        let (part, turn) = (*state.part(at), state.clients[client].attempt.turn);
-        self.recall_leases(state, &part, turn == Turn::Take && index == DIRECTORY);
+        let part = *state.part(at);
+        self.recall_leases(state, &part);
         state.commit_deferred(part.inode);
-        if part.ballot != Ballot::Voted {
-            let place = Some(CLIENTS as u8);
-            let part = state.part_mut(at);
-            (part.intent, part.deciders) = (Some(Intent { place, resolved: None }), Set::of(DIRECTORY as u8));
-            return;
-        }
         // Rule 6: a victim that has no link left needs no intent. Its directory is going to refuse.
         if part.edits[0] == Some(Edit::Unlink) && state.stored[part.inode].links == 0 {
             return;
@@ -180,13 +148,13 @@ impl Names {
         let attempt = &mut state.clients[client].attempt;
         if attempt.deciders.has(index as u8) && attempt.deciders.iter().all(|it| attempt.votes.has(it)) {
             attempt.is_committed = true;
+            self.cache_reply(state, client);
             self.run_on_reference(state, client);
         }
     }
 
-    fn recall_leases(&self, state: &mut State, part: &Part, has_queued: bool) {
-        let keeps_names =
-            self.has(Flaw::VoteKeepsNameLease) || has_queued && self.has(Flaw::QueuedVoteKeepsNameLease);
+    fn recall_leases(&self, state: &mut State, part: &Part) {
+        let keeps_names = self.has(Flaw::VoteKeepsNameLease);
         let is_recalled = |lease| match lease {
             ATTRIBUTES => !self.has(Flaw::VoteKeepsAttributeLease),
             name => !keeps_names && part.edits().any(|edit| edit.name() == Some(name)),
@@ -236,42 +204,6 @@ impl Names {
 /// The client's number stands for its call's age.
 fn rank_of_call(state: &State, client: usize) -> (u8, usize) {
     (state.clients[client].attempts, client)
-}
-
-/// The open places in the queue for a directory part's name, each with its position.
-pub(super) fn queue(state: &State, part: &Part) -> impl Iterator<Item = (u8, At)> {
-    let name = target(part).0;
-    let places = state.intents_on(part.inode).filter_map(|(at, it)| Some((it.open_intent()?.place?, at)));
-    places.filter(move |&(_, at)| target(state.part(at)).0 == name)
-}
-
-/// The target's name, what the attempt takes it to lead to, and what it will lead to.
-pub(super) fn target(directory: &Part) -> (u8, Option<Id>, Option<Id>) {
-    let Some(Edit::SetName { name, from, to }) = directory.edits().last() else {
-        unreachable!("only a directory's part has a target")
-    };
-    (name, from, to)
-}
-
-/// The same part, with another idea of what the target's name leads to.
-pub(super) fn retargeted(mut directory: Part, from: Option<Id>) -> Part {
-    let (name, _, to) = target(&directory);
-    directory.edits[directory.edits().count() - 1] = Some(Edit::SetName { name, from, to });
-    directory
-}
-
-/// Gives the forecast victim if the transaction must queue, and `None` if the directory can vote at once.
-fn join_queue(state: &State, part: &Part, inode: &Inode) -> Result<Option<Option<Id>>, Stop> {
-    let (name, from, to) = target(part);
-    let (present, last) = (inode.names[usize::from(name)], queue(state, part).max().map(|(_, at)| at));
-    if last.is_none() && present == from {
-        return Ok(None);
-    }
-    let victim = last.map_or(present, |last| target(state.part(last)).2);
-    if victim == to || victim == from || victim.is_some_and(Id::is_directory) {
-        return Err(last.map_or(Stop::Refused(Refusal::Outdated), Stop::Outranked));
-    }
-    check(retargeted(*part, present).edits(), inode).map(|()| Some(victim))
 }
 
 fn check(edits: impl Iterator<Item = Edit>, inode: &Inode) -> Result<(), Stop> {

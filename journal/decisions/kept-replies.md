@@ -34,6 +34,8 @@ very ping lets the deletion go ahead of its retry.
 
 ## What stays
 
+The first two have since been [fixed](../bugs/log/never-made-and-deleted.md).
+
 - A retry that finds no copy gives `EIO`, also if its change was never made. To say more, every reply would have to be copied.
 - A set that is full, or whose counter cannot be written, deletes without copying. Deleting is how it gets room.
 - Copies are never dropped. A set keeps one small item for each lane of each mount that has ever needed one.

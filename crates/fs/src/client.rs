@@ -216,6 +216,7 @@ impl Client {
                     }
                     retries.next(self, inode).await?;
                 }
+                Err(Error::Conflict(Conflict::Forgotten(_))) => retries.next(self, inode).await?,
                 Err(Error::Conflict(Conflict::PageLease)) => {
                     if !self.is_read_only() && self.is_writable(inode.set()) {
                         // The next try finds out what has come of this.

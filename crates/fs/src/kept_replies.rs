@@ -2,21 +2,26 @@
 //!
 //! A client may be paused for any time between a write and its retry. Meanwhile the inode can be deleted, or its reply
 //! cache pruned. So whoever does either first copies the replies to the set's counter, which is never deleted. A retry
-//! whose inode has forgotten it asks there.
+//! whose inode has forgotten it asks there, and then asks the stores whether the write has left a receipt.
 //!
-//! Only the difference between the true answer and an unknown outcome rests on this. So a set that has no room for the
-//! copies, or whose counter is damaged, deletes and prunes all the same.
+//! Only the difference between the true answer and an unknown outcome rests on this. So a set whose counter is damaged deletes
+//! and prunes all the same.
 
-use sixfold_log::Leader;
+use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
+use sixfold_log::{Leader, StateMachine};
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::validate::Sender;
-use sixfold_protocol::{ClientId, InodeId, LogError, OpId};
+use sixfold_protocol::{ClientId, InodeId, LogError, OpId, SetId, WRITE_QUORUM};
 
 use crate::identity::Identity;
 use crate::inode::Life;
 use crate::ops::{
-    CollectOrphan, FindReply, KeepReplies, ListReplies, Operation, Output, Prune, ReplyPage, Request,
+    CollectOrphan, FindReply, KeepLastReplies, KeepReplies, ListReplies, Operation, Output, Prune, ReplyPage,
+    Request,
 };
-use crate::{Client, Conflict, Error, InodeState, Result, forms, validate};
+use crate::{Client, InodeState, Result, forms, validate};
 
 impl Client {
     /// Deletes an inode that has no names, and keeps its replies to the clients that `may_be_waiting`.
@@ -27,7 +32,7 @@ impl Client {
         may_be_waiting: impl Fn(ClientId) -> bool,
     ) -> Result<()> {
         let all = ListReplies { before: u64::MAX, keep: 0, from: None };
-        let kept_before = keep_replies(self, inode, all, may_be_waiting).await.ok();
+        let kept_before = keep_replies(self, inode, all, may_be_waiting, KeepLastReplies).await.ok();
         let collect = CollectOrphan { was_born: last_seen.life != Life::Unborn, kept_before };
         match last_seen.file_locks > 0 {
             true => self.collect_with_locks(inode, collect).await,
@@ -40,18 +45,34 @@ impl Client {
         try_prune(self, inode, u64::MAX, 0).await
     }
 
-    /// The outcome of a write that its inode has [forgotten](Conflict::Forgotten).
+    /// The outcome of a write that its inode has [forgotten](crate::Conflict::Forgotten). That conflict comes back only if the write has
+    /// never run. No copy of it can run any more, so it may be made anew.
     pub(crate) async fn find_reply(&self, inode: InodeId, write: OpId) -> Result<Output> {
-        let kept = match write.client == self.id() {
-            true => call(self, InodeId::counter(inode.set()), FindReply(write)).await.ok(),
-            false => None,
-        };
+        let unknown = Err(LogError::Unknown { inode, down: Vec::new() }.into());
+        if write.client != self.id() {
+            return unknown;
+        }
+        let kept = call(self, InodeId::counter(inode.set()), FindReply(write)).await.ok();
         let is_sound = |answer: &Result<Output>| {
-            validate::answer(answer).is_ok()
-                && !matches!(answer, Err(Error::Conflict(Conflict::Forgotten(_))))
+            validate::answer(answer).is_ok() && !answer.as_ref().is_err_and(InodeState::is_forgotten)
         };
-        let answer = kept.and_then(|bytes| forms::decode_answer(&bytes).ok()).filter(is_sound);
-        answer.unwrap_or_else(|| Err(LogError::Unknown { inode, down: Vec::new() }.into()))
+        let answer = match kept.and_then(|bytes| forms::decode_answer(&bytes).ok()).filter(is_sound) {
+            Some(answer) => answer,
+            None if self.has_left_no_receipt(inode.set(), write).await => Err(InodeState::forgotten(write)),
+            None => unknown,
+        };
+        self.free_lane(write);
+        answer
+    }
+
+    /// Not even a recovery commits an entry that fewer than three stores have taken. One of those may have lost its receipt, so
+    /// any five stores include one that has it.
+    async fn has_left_no_receipt(&self, set: SetId, write: OpId) -> bool {
+        let answers =
+            FuturesUnordered::from_iter(set.servers().map(|it| self.ask(it, Query::Arrears(vec![write]))));
+        let lacks =
+            |answer: &_| ready(matches!(answer, Ok(Answer::Arrears(it)) if it.lacked.contains(&write)));
+        answers.filter(lacks).take(WRITE_QUORUM).count().await == WRITE_QUORUM
     }
 }
 
@@ -61,22 +82,24 @@ pub(crate) async fn prune(leader: Leader<InodeState>, inode: InodeId, before: u6
 }
 
 async fn try_prune(leader: &Leader<InodeState>, inode: InodeId, before: u64, keep: usize) -> Result<()> {
-    let kept_before = keep_replies(leader, inode, ListReplies { before, keep, from: None }, |_| true).await;
+    let kept_before =
+        keep_replies(leader, inode, ListReplies { before, keep, from: None }, |_| true, |keep| keep).await;
     call(leader, inode, Prune { before: kept_before.unwrap_or(before), keep }).await
 }
 
 /// Returns the `seq` before which every reply has been dealt with.
-async fn keep_replies(
+async fn keep_replies<O: Operation<Output = ()>>(
     leader: &Leader<InodeState>,
     inode: InodeId,
     mut list: ListReplies,
     is_wanted: impl Fn(ClientId) -> bool,
+    keep: impl Fn(KeepReplies) -> O,
 ) -> Result<u64> {
     loop {
         let ReplyPage { before, mut replies, next } = call(leader, inode, list.clone()).await?;
         replies.retain(|reply| is_wanted(reply.write.client));
         if !replies.is_empty() {
-            call(leader, InodeId::counter(inode.set()), KeepReplies(replies)).await?;
+            call(leader, InodeId::counter(inode.set()), keep(KeepReplies(replies))).await?;
         }
         if next <= list.from {
             return Ok(before);

@@ -149,7 +149,11 @@ fn every_rule_about_the_queue_is_needed() {
         (QueuesBeforeSourceVotes, [onto(c(P)), onto(a(Q)), onto(a(Q))], NO_DEADLOCK),
         (AwaitsOutcomeAhead, [onto(c(P)), onto(b(Q)), away], NO_DEADLOCK),
         (AwaitsEmptyQueue, [onto(a(P)), onto(a(Q)), errand(Rename(b(P), a(Q)))], NO_DEADLOCK),
-        (LinkHasARank, [errand(hinted(Unlink(b(P)), Some(F), None)), onto(b(Q)), Link(G, b(Q)).into()], NO_DEADLOCK),
+        (
+            LinkHasARank,
+            [errand(hinted(Unlink(b(P)), Some(F), None)), onto(b(Q)), Link(G, b(Q)).into()],
+            NO_DEADLOCK,
+        ),
         (QueuesForEver, [onto(a(Q)), away, onto(b(Q))], NO_LIVELOCK),
         (TrustsForecast, [onto(c(P)), onto(c(P)), onto(a(P))], LINEARIZABLE),
     ] {

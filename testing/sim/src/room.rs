@@ -51,6 +51,14 @@ fn make_names_until_full<F: Future<Output = Result<()>> + Send + 'static>(
     count
 }
 
+/// Leaves a full set only what it keeps for deletions.
+pub(crate) fn use_up_spare_room(farm: &mut Farm, mount: NodeId) {
+    let large = farm.call(mount, async |client| client.lookup(ROOT, "large".into()).await).0.0;
+    make_names_until_full(farm, mount, async move |client: Client, name| {
+        client.link(large, ROOT, name).await.map(drop)
+    });
+}
+
 fn with_full_set(sets: usize) -> (Farm, NodeId, InodeId) {
     let mut farm = Farm::slower_with(0, |plan| Plan { sets, ..plan });
     let mount = farm.idle_mount();

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_log::{COPY_BYTES, ExpiredReplies, Growth, Properties};
+use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::validate::{Checked, Sender, count};
 use sixfold_protocol::{OpId, wire};
@@ -80,10 +81,16 @@ impl Operation for KeepReplies {
     }
 
     fn apply(&self, inode: &mut View) -> Step<()> {
+        inode.check_room(Growth::Slight)?;
+        self.store(inode)
+    }
+}
+
+impl KeepReplies {
+    fn store(&self, inode: &mut View) -> Step<()> {
         if !inode.id().is_counter() {
             return Err(Error::Invalid.into());
         }
-        inode.check_room(Growth::Slight)?;
         // This asks for all the items that are missing at once.
         let fetched = Vec::from_iter(self.0.iter().map(|reply| last_in_lane(inode, reply.write)));
         fetched.into_iter().try_for_each(|step| step.map(drop))?;
@@ -93,6 +100,27 @@ impl Operation for KeepReplies {
             }
         }
         Ok(())
+    }
+}
+
+/// Like [`KeepReplies`], for an inode that is about to be deleted. That frees more than this takes, so it needs no room.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct KeepLastReplies(pub KeepReplies);
+
+impl Operation for KeepLastReplies {
+    type Output = ();
+    const PROPERTIES: Properties = KeepReplies::PROPERTIES;
+
+    fn properties(&self) -> Properties {
+        self.0.properties()
+    }
+
+    fn validate(&self, sender: Sender) -> Checked {
+        sender.needs(Role::Admin).and_then(|()| self.0.validate(sender))
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        self.0.store(inode)
     }
 }
 

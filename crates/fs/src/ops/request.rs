@@ -339,6 +339,10 @@ impl StateMachine for InodeState {
         Error::Conflict(Conflict::Forgotten(write))
     }
 
+    fn is_forgotten(error: &Error) -> bool {
+        matches!(error, Error::Conflict(Conflict::Forgotten(_)))
+    }
+
     fn encode_op(request: &Request) -> Bytes {
         request.encode()
     }

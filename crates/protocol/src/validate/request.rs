@@ -91,6 +91,9 @@ impl Validator {
             ) => sender
                 .needs(Role::Admin)
                 .and_then(|()| ensure(sender.role == Role::Admin, "a server may neither salvage nor evict")),
+            Request::Query(_, Query::Arrears(writes)) if matches!(writes[..], [write] if sender.is("a receipt", write.client).is_ok()) => {
+                Ok(())
+            }
             Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
             Request::BulkFetch(BulkFetch { client, inode, serial: _, at: _, stripes: wanted }) => self
                 .own(*client)

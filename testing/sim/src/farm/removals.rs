@@ -132,7 +132,16 @@ fn a_change_does_not_fail_when_a_full_set_deletes_its_inode_during_a_long_pause(
 }
 
 #[test]
-#[ignore = "known issue: deleted-answer"]
+fn a_change_does_not_fail_when_its_inode_is_deleted_from_the_last_of_the_reserve() {
+    let fill = |farm: &mut Farm| {
+        let filler = farm.mount();
+        crate::room::fill(farm, filler);
+        crate::room::use_up_spare_room(farm, filler);
+    };
+    assert_eq!(chmod_across_a_deletion(true, fill), Ok(()));
+}
+
+#[test]
 fn a_change_that_was_never_made_is_told_that_its_inode_has_gone() {
     let answer = chmod_across_a_deletion(false, |_| ());
     assert!(matches!(answer, Err(Error::Gone(_))), "a change that was never made gave {answer:?}");

@@ -23,6 +23,7 @@ mod notices;
 mod page_leases;
 mod pauses;
 mod peak;
+mod power_cuts;
 mod readers_locks;
 mod rebuilds;
 mod recalls;
@@ -37,6 +38,7 @@ mod rollbacks;
 mod slowest_call;
 mod split_sets;
 mod streams;
+mod turns;
 mod unsound_fifth;
 
 use std::time::Duration;

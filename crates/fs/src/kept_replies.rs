@@ -10,7 +10,8 @@
 use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::FuturesUnordered;
-use sixfold_log::{Leader, StateMachine};
+use sixfold_log::Leader;
+use sixfold_protocol::ledger::OWN_RECEIPTS_MAX;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::validate::Sender;
 use sixfold_protocol::{ClientId, InodeId, LogError, OpId, SetId, WRITE_QUORUM};
@@ -21,7 +22,7 @@ use crate::ops::{
     CollectOrphan, FindReply, KeepLastReplies, KeepReplies, ListReplies, Operation, Output, Prune, ReplyPage,
     Request,
 };
-use crate::{Client, InodeState, Result, forms, validate};
+use crate::{Client, Conflict, Error, InodeState, Result, forms, validate};
 
 impl Client {
     /// Deletes an inode that has no names, and keeps its replies to the clients that `may_be_waiting`.
@@ -45,7 +46,7 @@ impl Client {
         try_prune(self, inode, u64::MAX, 0).await
     }
 
-    /// The outcome of a write that its inode has [forgotten](crate::Conflict::Forgotten). That conflict comes back only if the write has
+    /// The outcome of a write that its inode has [forgotten](Conflict::Forgotten). That conflict comes back only if the write has
     /// never run. No copy of it can run any more, so it may be made anew.
     pub(crate) async fn find_reply(&self, inode: InodeId, write: OpId) -> Result<Output> {
         let unknown = Err(LogError::Unknown { inode, down: Vec::new() }.into());
@@ -54,24 +55,31 @@ impl Client {
         }
         let kept = call(self, InodeId::counter(inode.set()), FindReply(write)).await.ok();
         let is_sound = |answer: &Result<Output>| {
-            validate::answer(answer).is_ok() && !answer.as_ref().is_err_and(InodeState::is_forgotten)
+            validate::answer(answer).is_ok()
+                && !matches!(answer, Err(Error::Conflict(Conflict::Forgotten(_))))
         };
-        let answer = match kept.and_then(|bytes| forms::decode_answer(&bytes).ok()).filter(is_sound) {
+        match kept.and_then(|bytes| forms::decode_answer(&bytes).ok()).filter(is_sound) {
             Some(answer) => answer,
-            None if self.has_left_no_receipt(inode.set(), write).await => Err(InodeState::forgotten(write)),
+            None if self.has_left_no_receipt(inode.set(), write).await => {
+                Err(Error::Conflict(Conflict::Forgotten(write)))
+            }
             None => unknown,
-        };
-        self.free_lane(write);
-        answer
+        }
     }
 
     /// Not even a recovery commits an entry that fewer than three stores have taken. One of those may have lost its receipt, so
     /// any five stores include one that has it.
     async fn has_left_no_receipt(&self, set: SetId, write: OpId) -> bool {
-        let answers =
-            FuturesUnordered::from_iter(set.servers().map(|it| self.ask(it, Query::Arrears(vec![write]))));
-        let lacks =
-            |answer: &_| ready(matches!(answer, Ok(Answer::Arrears(it)) if it.lacked.contains(&write)));
+        let Some(receipts) = self.receipts_of(write).filter(|it| it.len() <= OWN_RECEIPTS_MAX) else {
+            return false;
+        };
+        let ask = |server| self.ask(server, Query::Arrears(receipts.clone()));
+        let answers = FuturesUnordered::from_iter(set.servers().map(ask));
+        let lacks = |answer: &_| {
+            ready(
+                matches!(answer, Ok(Answer::Arrears(it)) if receipts.iter().all(|own| it.lacked.contains(own))),
+            )
+        };
         answers.filter(lacks).take(WRITE_QUORUM).count().await == WRITE_QUORUM
     }
 }

@@ -20,7 +20,7 @@ in order to notice a set that has gone back.
 
 **Fix.** No entry is committed unless three stores have taken it, and one of those may have forgotten it. So a write for which five stores have no receipt has never
 run. Its inode has gone or has raised its low-water mark, so no copy of it can run later. The client makes it anew, and gets the inode's own answer.
-The write keeps its lane until then, or a busy mount's next write would hide the receipt.
+A retry in a new session has a new receipt, so the client asks about all of them. Their lanes stay unused meanwhile, or its next write would hide them.
 
 The copies that precede a deletion no longer ask for room, since the deletion frees more. Only a server or an administrator may make those.
 

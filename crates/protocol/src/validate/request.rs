@@ -11,7 +11,7 @@ use crate::chronicle::Chronicle;
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
 use crate::ledger::BORROWED_MAX;
-use crate::ledger::PAGE_RECEIPTS_MAX;
+use crate::ledger::{OWN_RECEIPTS_MAX, PAGE_RECEIPTS_MAX};
 use crate::message::{
     BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
@@ -91,7 +91,10 @@ impl Validator {
             ) => sender
                 .needs(Role::Admin)
                 .and_then(|()| ensure(sender.role == Role::Admin, "a server may neither salvage nor evict")),
-            Request::Query(_, Query::Arrears(writes)) if matches!(writes[..], [write] if sender.is("a receipt", write.client).is_ok()) => {
+            Request::Query(_, Query::Arrears(own))
+                if (1..=OWN_RECEIPTS_MAX).contains(&own.len())
+                    && own.iter().all(|it| self.own(it.client).is_ok()) =>
+            {
                 Ok(())
             }
             Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
@@ -242,6 +245,7 @@ fn forward<P: Payloads>(sender: Sender, inode: InodeId, forward: &Forward) -> Ch
         reaches_five: _,
         is_clean: _,
         park_for: _,
+        receipt: _,
     } = forward;
     sender.is("a forwarded operation", id.client)?;
     // An operation that the home has kept was checked for this inode when it came.

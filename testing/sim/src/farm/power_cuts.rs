@@ -29,7 +29,8 @@ async fn travel(client: Client, dirs: [InodeId; 2], file: usize, journeys: Journ
     for step in 0.. {
         let (here, there) = (dirs[step % 2], dirs[(step + 1) % 2]);
         journeys.lock().unwrap()[file].is_in_doubt = true;
-        let moved = client.rename(here, name(file, step), there, name(file, step + 1), Rename::NoReplace).await;
+        let moved =
+            client.rename(here, name(file, step), there, name(file, step + 1), Rename::NoReplace).await;
         journeys.lock().unwrap()[file] = Journey {
             acknowledged: step + usize::from(moved.is_ok()),
             is_in_doubt: moved.as_ref().is_err_and(|error| error.is_unknown()),
@@ -60,7 +61,10 @@ fn rename_through_power_cuts(case: u64) -> Verdict {
     });
     let (mounts, journeys) = (farm.mounts(MOUNTS), Journeys::new(vec![Journey::default(); MOUNTS].into()));
     let endings = Vec::from_iter(
-        mounts.iter().enumerate().map(|(file, &node)| farm.start(node, |client| travel(client, dirs, file, journeys.clone()))),
+        mounts
+            .iter()
+            .enumerate()
+            .map(|(file, &node)| farm.start(node, |client| travel(client, dirs, file, journeys.clone()))),
     );
     let of_set = |dir: InodeId| Vec::from_iter(dir.set().servers().map(|server| usize::from(server.0)));
     let moves = || journeys.lock().unwrap().iter().map(|it| it.acknowledged).sum::<usize>();
@@ -99,7 +103,8 @@ fn check_tree(farm: &mut Farm, dirs: [InodeId; 2], journeys: &[Journey]) -> Verd
         return Err(format!("a check finds {problems:?}, and the names are {names:?}"));
     }
     for (file, &Journey { acknowledged, is_in_doubt }) in journeys.iter().enumerate() {
-        let found = Vec::from_iter((0..acknowledged + 3).filter(|step| names[step % 2].contains(&name(file, *step))));
+        let found =
+            Vec::from_iter((0..acknowledged + 3).filter(|step| names[step % 2].contains(&name(file, *step))));
         if found != [acknowledged] && !(is_in_doubt && found == [acknowledged + 1]) {
             return Err(format!("file {file} is at {found:?} after {acknowledged} moves"));
         }

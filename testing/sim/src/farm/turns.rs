@@ -43,17 +43,22 @@ async fn under_lock_file(client: Client, dir: InodeId, file: InodeId) -> Result<
 
 fn take_turns<F: Future<Output = Result<()>> + Send + 'static>(turn: fn(Client, InodeId, InodeId) -> F) {
     on_cases(4, |seed| {
-        let mut farm = Farm::slower_with(seed, |plan| Plan { network_micros: 2000, disk_micros: 500, ..plan });
+        let mut farm =
+            Farm::slower_with(seed, |plan| Plan { network_micros: 2000, disk_micros: 500, ..plan });
         let (dir, file) = farm.make(async |client| {
             let file = create(&client, InodeId::ROOT, "turns", Kind::File).await?;
             client.write(file, 0, vec![0].into()).await?;
             Ok((create(&client, InodeId::ROOT, "locks", Kind::Directory).await?, file))
         });
         let mounts = farm.mounts(MOUNTS);
-        let programs = Vec::from_iter(mounts.iter().map(|&node| farm.begin(node, |client| turn(client, dir, file))));
+        let programs =
+            Vec::from_iter(mounts.iter().map(|&node| farm.begin(node, |client| turn(client, dir, file))));
         farm.pass(20 * SECOND);
         let took = slowest(&programs);
-        assert_eq!(farm.call(mounts[0], async move |client| client.read(file, 0, 1).await).0, [MOUNTS as u8][..]);
+        assert_eq!(
+            farm.call(mounts[0], async move |client| client.read(file, 0, 1).await).0,
+            [MOUNTS as u8][..]
+        );
         println!("the last was done after {took:.2?}");
         if took < ALL_DONE_WITHIN { Ok(()) } else { Err(format!("the last was done after {took:.2?}")) }
     });

@@ -13,7 +13,8 @@ pub(crate) struct Ids {
     serial: u64,
     /// One bit for each [lane](sixfold_protocol::ledger) that a write is using.
     lanes: [u64; LANES as usize / 64],
-    retired: VecDeque<u16>,
+    /// Writes that were in doubt, each with a receipt that it may have left.
+    retired: VecDeque<(OpId, OpId)>,
 }
 
 impl Ids {
@@ -43,13 +44,20 @@ impl Ids {
     }
 
     /// Keeps a lane unused, because its last write may have left a receipt that a revert has since taken away.
-    pub(crate) fn retire_lane(&mut self, lane: u16) {
-        self.retired.push_back(lane);
+    pub(crate) fn retire_lane(&mut self, write: OpId, receipt: OpId) {
+        self.retired.push_back((write, receipt));
         if self.retired.len() > RETIRED_MAX
-            && let Some(oldest) = self.retired.pop_front()
+            && let Some((_, oldest)) = self.retired.pop_front()
         {
-            self.free_lane(oldest);
+            self.free_lane(oldest.lane().1);
         }
+    }
+
+    /// All the receipts that a write may have left which has failed in doubt, unless that is too long ago. Its first is its id.
+    pub(crate) fn receipts_of(&self, write: OpId) -> Option<Vec<OpId>> {
+        let receipts =
+            Vec::from_iter(self.retired.iter().filter(|it| it.0 == write).map(|(_, receipt)| *receipt));
+        receipts.contains(&write).then_some(receipts)
     }
 
     /// A number above every one before it.

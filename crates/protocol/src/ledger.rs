@@ -22,6 +22,9 @@ pub const LANES: u16 = 1024;
 /// The most receipts of other clients that one may ask a store about.
 pub const BORROWED_MAX: usize = 4;
 
+/// The most receipts of its own.
+pub const OWN_RECEIPTS_MAX: usize = 16;
+
 /// The most receipts in one [`LedgerPage`].
 pub const PAGE_RECEIPTS_MAX: usize = 8192;
 

@@ -11,7 +11,7 @@ use crate::chronicle::Chronicle;
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
 use crate::ledger::BORROWED_MAX;
-use crate::ledger::PAGE_RECEIPTS_MAX;
+use crate::ledger::{OWN_RECEIPTS_MAX, PAGE_RECEIPTS_MAX};
 use crate::message::{
     BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
@@ -91,6 +91,12 @@ impl Validator {
             ) => sender
                 .needs(Role::Admin)
                 .and_then(|()| ensure(sender.role == Role::Admin, "a server may neither salvage nor evict")),
+            Request::Query(_, Query::Arrears(own))
+                if (1..=OWN_RECEIPTS_MAX).contains(&own.len())
+                    && own.iter().all(|it| self.own(it.client).is_ok()) =>
+            {
+                Ok(())
+            }
             Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
             Request::BulkFetch(BulkFetch { client, inode, serial: _, at: _, stripes: wanted }) => self
                 .own(*client)

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
 use sixfold_protocol::wire::{self, Malformed};
-use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, ServerId, WallTime};
+use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, STRIPE, ServerId, WallTime};
 
 use crate::access_list::Lists;
 pub use crate::numbers::{Count, Numbering};
@@ -298,8 +298,8 @@ pub struct Intent {
     pub mtime: Option<WallTime>,
     /// How much longer than usual its client asks to be waited for, because its earlier attempts were too slow.
     pub patience_ms: u16,
-    /// The server whose home makes the attempt, if no mount does. Nobody waits for one that is lost.
-    pub host: Option<ServerId>,
+    /// The run of the server whose home makes the attempt, if no mount does. Nobody waits for one that is lost.
+    pub host: Option<(ServerId, BootId)>,
 }
 
 impl Intent {

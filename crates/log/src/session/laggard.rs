@@ -3,6 +3,8 @@
 //! Every client hears the same reports at the same moment, so all turn to the same next homes. If each judged by its own
 //! pings, two homes would fight over the locks for as long as the clients disagreed.
 
+use std::cmp::Reverse;
+
 use sixfold_protocol::timing::LAGGARD_RETURNS_AFTER;
 use sixfold_protocol::{Instant, SET_SIZE, ServerId, WRITE_QUORUM};
 
@@ -21,8 +23,10 @@ pub(super) struct Verdict {
 impl Verdict {
     /// Counts what each server of the set `reports`.
     pub(super) fn review(&mut self, reports: [Option<ServerId>; SET_SIZE], now: Instant) {
-        let is_laggard = |report: &_| reports.iter().filter(|other| *other == report).count() >= REPORTS_MIN;
-        let laggard = reports.into_iter().filter(is_laggard).flatten().min();
+        // A server that has recovered keeps the reports of the one that limps now, and of any that has missed its trouble.
+        let count = |server: &ServerId| reports.iter().filter(|it| **it == Some(*server)).count();
+        let accused = reports.into_iter().flatten().filter(|it| count(it) >= REPORTS_MIN);
+        let laggard = accused.min_by_key(|it| (Reverse(count(it)), *it));
         if laggard != self.laggard {
             *self = Self { laggard, former: self.laggard, changed_at: now };
         }

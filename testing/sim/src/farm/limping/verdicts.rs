@@ -67,15 +67,17 @@ fn a_server_that_keeps_relapsing_gets_its_work_back_less_and_less_often() {
 /// The first has relapsed, so its report would have lasted until after the second's trouble.
 #[test]
 fn a_server_that_limps_takes_the_place_of_one_that_has_recovered() {
-    let mut load = LightLoad::new(0);
-    for rest in [3 * SECOND, SECOND] {
-        load.limp_for(FAR, SECOND);
-        load.farm.pass(rest);
-    }
-    load.victim = (load.victim + 1) % SET_SIZE;
-    load.limp_for(Limp::Link(Flaw::Loss(5)), 3 * SECOND);
-    load.farm.pass(SECOND);
-    load.verdict().unwrap();
+    on_cases(6, |seed| {
+        let mut load = LightLoad::new(seed);
+        for rest in [3 * SECOND, SECOND] {
+            load.limp_for(FAR, SECOND);
+            load.farm.pass(rest);
+        }
+        load.victim = (load.victim + 1) % SET_SIZE;
+        load.limp_for(Limp::Link(Flaw::Loss(5)), 3 * SECOND);
+        load.farm.pass(SECOND);
+        load.verdict()
+    });
 }
 
 #[test]

@@ -1,0 +1,8 @@
+# A server that had recovered stayed the laggard, while another limped
+
+**Found by** `a_server_that_limps_takes_the_place_of_one_that_has_recovered`, once a new message had shifted its one seed. It failed on 5 of 24, with calls of 2 to 3 s.
+
+**Cause.** Of two servers with two reports each or more, the lower slot was the laggard. The one that limps goes on reporting its predecessor, so one more
+peer whose probes had missed the lost packets kept the old verdict against three.
+
+**Fix.** The most reports win. The test now runs six seeds.

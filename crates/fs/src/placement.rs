@@ -22,8 +22,8 @@ const FAR_STEP_WITHIN: Timeout = Timeout::new(400, 6);
 /// for as long as there is no real need to leave.
 pub(crate) fn may_join(client: &Client, set: SetId) -> bool {
     let must_leave = |space| is_cramped(space) && space.free_bytes < roomy_from(client, true);
-    // An unsure set is waited for, since it would refuse the name anyway.
-    can_store(client, set) && !client.room(set).is_some_and(must_leave)
+    // An unsure set is waited for, since it would refuse the name anyway. So are sessions that wait for an audit.
+    client.is_soon_writable(set) && !client.is_full(set) && !client.room(set).is_some_and(must_leave)
 }
 
 /// Whether a new inode that was meant for `set`, and whose directory is on `near`, would go elsewhere if it were placed again.

@@ -396,6 +396,7 @@ fn a_request_beyond_the_callers_principal_never_reaches_the_server() {
             read_only: false,
             release: Default::default(),
             borrowed: Vec::new(),
+            is_home: false,
         })
     };
     let refusal = |role, request: &dyn Fn(ClientId) -> Request| {

@@ -66,6 +66,8 @@ pub struct Config {
     pub locking: Locking,
     /// The server that this client runs in, if it does.
     pub host: Option<ServerId>,
+    /// The client is that server's home.
+    pub is_home: bool,
     /// The servers refuse writes from this client, so it could not run a recovery, and uses homes whatever its `locking`.
     pub read_only: bool,
     /// The client has an administrator's credential, or a server's.
@@ -87,6 +89,7 @@ impl Config {
             name,
             locking: Locking::default(),
             host: None,
+            is_home: false,
             read_only: false,
             is_admin: false,
             cache_bytes: 64 << 20,

@@ -1,12 +1,15 @@
 //! The source of a client's ids.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::{ClientId, OpId, TermId};
 
 /// Leaves most lanes for the writes that are under way.
 const RETIRED_MAX: usize = LANES as usize / 2;
+/// No skip goes further, so that false clocks cannot use the ids up.
+const SKIPS_END: u64 = u64::MAX / LANES as u64 / 2;
 
 pub(crate) struct Ids {
     client: ClientId,
@@ -22,7 +25,7 @@ impl Ids {
         Self { client, serial: 0, lanes: Default::default(), retired: VecDeque::new() }
     }
 
-    /// An id above every one before it. Neither a clock nor a peer has any say in it.
+    /// An id above every one before it.
     pub(crate) fn op(&mut self) -> OpId {
         self.op_in(0)
     }
@@ -58,6 +61,11 @@ impl Ids {
         let receipts =
             Vec::from_iter(self.retired.iter().filter(|it| it.0 == write).map(|(_, receipt)| *receipt));
         receipts.contains(&write).then_some(receipts)
+    }
+
+    /// Passes over all the ids that a stop of the clock had time for. The machine may have been reverted, and have used them.
+    pub(crate) fn skip(&mut self, stop: Duration) {
+        self.serial = self.serial.max(self.serial.saturating_add(stop.as_micros() as u64).min(SKIPS_END));
     }
 
     /// A number above every one before it.

@@ -114,6 +114,8 @@ pub(crate) struct Session {
     /// It lacks a receipt, and no other server has yet shown that the set still has that write.
     is_doubted: bool,
     admission: Admission,
+    /// See [`Hello::does_upkeep`](sixfold_protocol::message::Hello::does_upkeep).
+    does_upkeep: bool,
     /// Its admission keeps this client out.
     keeps_us_out: bool,
     disk_hangs: bool,

@@ -163,9 +163,9 @@ impl Admission {
         matches!(self, Self::Admitted | Self::Unsure)
     }
 
-    /// Whether it works for a client, which may be inside a server.
-    pub fn serves(self, is_hosted: bool) -> bool {
-        self.serves_mounts() || is_hosted && self != Self::Disputed
+    /// Whether it works for a client, which may be one that [does upkeep](crate::message::Hello::does_upkeep).
+    pub fn serves(self, does_upkeep: bool) -> bool {
+        self.serves_mounts() || does_upkeep && self != Self::Disputed
     }
 
     /// Whether the server knows if its set has gone back.

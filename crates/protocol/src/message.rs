@@ -149,6 +149,15 @@ pub struct Hello {
     pub release: Release,
     /// The last few receipts that this server's store has [lent](Reply::Progress).
     pub borrowed: Vec<OpId>,
+    /// It is a home, and so acts for mounts.
+    pub is_home: bool,
+}
+
+impl Hello {
+    /// Whether the client is served even while mounts must wait for the set to be audited or mended.
+    pub fn does_upkeep(&self) -> bool {
+        self.host.is_some_and(|host| !self.is_home || host.set() == self.server.set())
+    }
 }
 
 /// A time for which a client trusts its locks.

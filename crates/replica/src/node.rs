@@ -209,7 +209,9 @@ impl ServerState {
     fn handle_inode_request(&mut self, link: LinkId, inode: InodeId, request: InodeRequest) -> Result<()> {
         match request {
             // Only a client that has not heard yet asks. Without a grant it can neither read nor write.
-            InodeRequest::Lock(_) if !self.admission.serves(self.sessions.host(link).is_some()) => {
+            InodeRequest::Lock(_)
+                if !self.admission.serves(self.sessions.hello(link).is_some_and(|it| it.does_upkeep())) =>
+            {
                 self.close(link);
             }
             InodeRequest::Lock(lock) => {

@@ -44,7 +44,7 @@ const BACKLOG_FROM: usize = 128;
 /// The client of each open session. The server's home reads this from its own thread.
 #[derive(Clone, Default)]
 pub struct OpenSessions {
-    /// Each with whether it runs inside a server.
+    /// Each with whether it [does upkeep](Hello::does_upkeep).
     clients: Arc<Mutex<HashMap<LinkId, (ClientId, bool)>>>,
     refuses_mounts: Arc<AtomicBool>,
     are_vetted: Arc<AtomicBool>,
@@ -59,7 +59,7 @@ impl OpenSessions {
     /// Whether the client on a connection must wait until the set has been mended.
     pub fn is_kept_out(&self, link: LinkId) -> bool {
         self.refuses_mounts.load(Ordering::Acquire)
-            && self.clients.lock().get(&link).is_none_or(|(_, is_hosted)| !is_hosted)
+            && self.clients.lock().get(&link).is_none_or(|(_, does_upkeep)| !does_upkeep)
     }
 
     /// Whether the server has heard from enough peers, and lately enough, to know which credentials are revoked.
@@ -280,10 +280,10 @@ impl Sessions {
     /// this one, and they are granted nothing until it votes.
     pub(crate) fn open_if_ready(&mut self, link: LinkId, now: Instant) -> bool {
         let has_waited = self.has_outlasted_old_leases(now);
-        let is_ready = |session: &&mut Session| has_waited || session.hello.host.is_some();
+        let is_ready = |session: &&mut Session| has_waited || session.hello.does_upkeep();
         let Some(session) = self.by_link.get_mut(&link).filter(is_ready) else { return false };
         session.state = State::Open;
-        self.open.clients.lock().insert(link, (session.hello.client, session.hello.host.is_some()));
+        self.open.clients.lock().insert(link, (session.hello.client, session.hello.does_upkeep()));
         true
     }
 

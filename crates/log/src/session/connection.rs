@@ -151,7 +151,7 @@ impl Sessions {
             }
             Reply::Admission(admission) => {
                 session.admission = admission;
-                self.get(server).keeps_us_out = !admission.serves(self.config.host.is_some());
+                self.get(server).keeps_us_out = !admission.serves(self[server].does_upkeep);
                 self.note_change(server.set(), now);
             }
             Reply::Lagging(peer) => {
@@ -262,10 +262,12 @@ impl Sessions {
             gate,
             ..Session::default()
         };
-        let Config { volume, id: client, host, read_only, .. } = self.config;
+        let Config { volume, id: client, host, is_home, read_only, .. } = self.config;
         let (name, release) = (self.config.name.clone(), self.config.release);
         let borrowed = self.rollbacks[usize::from(server.set().0)].note_calling(server.slot());
-        let hello = Hello { volume, server, client, serial, host, read_only, name, release, borrowed };
+        let hello =
+            Hello { volume, server, client, serial, host, read_only, name, release, borrowed, is_home };
+        self.get(server).does_upkeep = hello.does_upkeep();
         self.act(Action::Connect(server));
         self.act(Action::Send(server, Request::Hello(hello)));
         self.ping(server, now);

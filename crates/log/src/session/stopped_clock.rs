@@ -26,7 +26,9 @@ pub(super) struct StoppedClock {
     foreign: BTreeSet<ServerId>,
     /// What is added to the machine's clock.
     missed: Duration,
-    /// What that was before the latest stops, and until when a time from before them may seem to lie ahead.
+    /// The whole length of the stops that have not been [taken](Sessions::take_stops) yet.
+    stops: Duration,
+    /// What `missed` was before the latest stops, and until when a time from before them may seem to lie ahead.
     missed_before: (Duration, Instant),
     /// When that has last grown.
     made_up_at: Instant,
@@ -148,6 +150,7 @@ impl Sessions {
         clock.anchors.insert(server, Anchor { theirs, lead, since });
         let missed_before = clock.missed_long_before(now);
         clock.missed += counted;
+        clock.stops += Duration::from_nanos(stop as u64);
         if stop > 0 {
             clock.missed_before = (missed_before, now + counted + OPEN_REF_LEASE);
             clock.made_up_at = now + counted;
@@ -158,6 +161,11 @@ impl Sessions {
         }
         self.note_running(now + counted);
         now + counted
+    }
+
+    /// For how long the clock has been found to have stood still, since this was last asked.
+    pub(crate) fn take_stops(&mut self) -> Duration {
+        std::mem::take(&mut self.stopped_clock.stops)
     }
 
     pub(crate) fn doubt_clock(&mut self) {

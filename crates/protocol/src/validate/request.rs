@@ -108,8 +108,18 @@ impl Validator {
 
     /// The server compares the volume, the server and the serial with what it knows.
     fn hello(&mut self, hello: &Hello) -> Checked {
-        let Hello { volume: _, server: _, client, serial: _, host, name, read_only, release: _, borrowed } =
-            hello;
+        let Hello {
+            volume: _,
+            server: _,
+            client,
+            serial: _,
+            host,
+            name,
+            read_only,
+            release: _,
+            borrowed,
+            is_home: _,
+        } = hello;
         count("the number of borrowed receipts", borrowed.len(), BORROWED_MAX)?;
         ensure(self.client.is_none(), "a connection has only one hello")?;
         self.own(*client)?;

@@ -42,6 +42,7 @@ forms! {
     struct Hello for message::Hello {
         0 volume: VolumeId, 1 server: ServerId, 2 client: ClientId, 3 serial: u64, 4 host: Option<ServerId>,
         5 name: String, 6 read_only: bool, 7 release: Release, 8 borrowed: Sparse<Vec<OpId>>,
+        110 is_home: Sparse<bool>,
     }
     struct Lease for message::Lease { 0 from: Instant, 1 lasts: Duration }
     enum InodeRequest for message::InodeRequest {

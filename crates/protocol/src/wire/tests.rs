@@ -21,6 +21,7 @@ fn hello() -> Request {
         read_only: true,
         release: Release { number: ReleaseNumber { major: 5, minor: 6, patch: 7 }, level: Level(8) },
         borrowed: Vec::new(),
+        is_home: false,
     })
 }
 

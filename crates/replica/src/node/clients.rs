@@ -42,7 +42,7 @@ impl ServerState {
             }
         }
         if self.charge(link, hello.client.credential(), Resource::Sessions, 1) {
-            let awaits = hello.host.is_none().then(|| self.audit.note_hello(self.now));
+            let awaits = (!hello.does_upkeep()).then(|| self.audit.note_hello(self.now));
             self.sessions.add(link, hello, awaits, self.now);
             self.welcome_if_ready(link);
         }

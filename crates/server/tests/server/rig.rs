@@ -295,6 +295,7 @@ impl Rig {
             read_only,
             release: Default::default(),
             borrowed: Vec::new(),
+            is_home: false,
         };
         let replies = self.send(link, Request::Hello(hello));
         if replies.iter().any(|(_, reply)| *reply == Reply::Welcome) {

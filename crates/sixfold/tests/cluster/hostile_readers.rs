@@ -57,6 +57,7 @@ impl Deaf {
             read_only: true,
             release: Default::default(),
             borrowed: Vec::new(),
+            is_home: false,
         })]);
         session
     }

@@ -74,6 +74,7 @@ impl Peer {
             name: "peer".into(),
             release: Default::default(),
             borrowed: Vec::new(),
+            is_home: false,
         };
         let greet = |server| [Action::Connect(server), Action::Send(server, Request::Hello(hello(server)))];
         let (actions, (sender, replies)) = (SetId(0).servers().flat_map(greet).collect(), mpsc::channel());

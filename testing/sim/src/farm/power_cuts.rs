@@ -1,12 +1,14 @@
-//! The power fails again and again, while forty mounts rename files between two directories as fast as they can.
+//! Servers lose their power or go back in time, while mounts rename files between two directories as fast as they can.
 
 use std::collections::BTreeSet;
+use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex};
 
 use sixfold_fs::{Rename, tree};
 
 use super::*;
 use crate::Verdict;
+use crate::world::TrueTime;
 
 const MOUNTS: usize = 40;
 const LATEST: Bytes = Bytes::from_static(b"latest");
@@ -43,29 +45,35 @@ async fn travel(client: Client, dirs: [InodeId; 2], file: usize, journeys: Journ
     Ok(())
 }
 
-fn rename_through_power_cuts(case: u64) -> Verdict {
-    let mut farm = Farm::of_sets(case, 2);
-    let dirs = farm.make(async move |client| {
-        let mut dirs = vec![create(&client, InodeId::ROOT, "first", Kind::Directory).await?];
-        for number in 0.. {
-            let dir = create(&client, InodeId::ROOT, number.to_string(), Kind::Directory).await?;
-            if dir.group() != dirs[0].group() && (dir.set() == dirs[0].set()) == (case % 2 == 0) {
-                dirs.push(dir);
-                break;
+/// Two directories with different homes. The first has every mount's file.
+fn make_directories(farm: &mut Farm, are_on_one_set: bool) -> [InodeId; 2] {
+    farm.make(async move |client| {
+        let first = create(&client, InodeId::ROOT, "first", Kind::Directory).await?;
+        for file in 0..MOUNTS {
+            create(&client, first, name(file, 0), Kind::File).await?;
+        }
+        loop {
+            let name = client.new_id().counter.to_string();
+            let second = create(&client, InodeId::ROOT, name, Kind::Directory).await?;
+            if home_of(second) != home_of(first) && (second.set() == first.set()) == are_on_one_set {
+                return Ok([first, second]);
             }
         }
-        for file in 0..MOUNTS {
-            create(&client, dirs[0], name(file, 0), Kind::File).await?;
-        }
-        Ok([dirs[0], dirs[1]])
-    });
-    let (mounts, journeys) = (farm.mounts(MOUNTS), Journeys::new(vec![Journey::default(); MOUNTS].into()));
-    let endings = Vec::from_iter(
-        mounts
-            .iter()
-            .enumerate()
-            .map(|(file, &node)| farm.start(node, |client| travel(client, dirs, file, journeys.clone()))),
-    );
+    })
+}
+
+/// Also gives where each mount's first error will arrive.
+fn set_out(farm: &mut Farm, dirs: [InodeId; 2], mounts: &[NodeId]) -> (Journeys, Vec<Receiver<Result<()>>>) {
+    let journeys = Journeys::new(vec![Journey::default(); MOUNTS].into());
+    let start = |(file, &node)| farm.start(node, |client| travel(client, dirs, file, journeys.clone()));
+    let endings = mounts.iter().enumerate().map(start).collect();
+    (journeys, endings)
+}
+
+fn rename_through_power_cuts(case: u64) -> Verdict {
+    let mut farm = Farm::of_sets(case, 2);
+    let (dirs, mounts) = (make_directories(&mut farm, case.is_multiple_of(2)), farm.mounts(MOUNTS));
+    let (journeys, endings) = set_out(&mut farm, dirs, &mounts);
     let of_set = |dir: InodeId| Vec::from_iter(dir.set().servers().map(|server| usize::from(server.0)));
     let moves = || journeys.lock().unwrap().iter().map(|it| it.acknowledged).sum::<usize>();
     for servers in [of_set(dirs[0]), of_set(dirs[1]), (0..2 * SET_SIZE).collect()] {
@@ -87,13 +95,12 @@ fn rename_through_power_cuts(case: u64) -> Verdict {
     if let Some(error) = errors.find(|error| !matches!(error, sixfold_fs::Error::Log(_))) {
         return Err(format!("a call has been refused: {error:?}"));
     }
-    farm.pass(40 * SECOND);
-    let journeys = journeys.lock().unwrap().clone();
     check_tree(&mut farm, dirs, &journeys)
 }
 
-fn check_tree(farm: &mut Farm, dirs: [InodeId; 2], journeys: &[Journey]) -> Verdict {
-    let admin = farm.admin();
+fn check_tree(farm: &mut Farm, dirs: [InodeId; 2], journeys: &Journeys) -> Verdict {
+    farm.pass(40 * SECOND);
+    let (admin, journeys) = (farm.admin(), journeys.lock().unwrap().clone());
     let (problems, names) = farm.attempt(admin, async move |client| {
         let problems = tree::check(&client, &|_| {}).await?.problems;
         let listed = [client.list(dirs[0], 0).await?, client.list(dirs[1], 0).await?];
@@ -115,4 +122,27 @@ fn check_tree(farm: &mut Farm, dirs: [InodeId; 2], journeys: &[Journey]) -> Verd
 #[test]
 fn power_cuts_under_the_full_rate_of_renames_leave_a_clean_tree_with_every_acknowledged_move() {
     on_cases(8, rename_through_power_cuts);
+}
+
+/// The other directory still has its replies to the ids that the home has drawn since the snapshot.
+#[test]
+fn a_home_that_is_reverted_with_its_memory_takes_no_old_vote_for_a_new_one() {
+    on_cases(8, |case| {
+        let begin = |time| {
+            let mut farm = Farm::on(time, case, 1);
+            farm.world.doubt_servers_clocks();
+            (make_directories(&mut farm, true), farm.mounts(MOUNTS), farm)
+        };
+        let (mut frozen, time) = begin(TrueTime::default()).2.world.freeze();
+        let (dirs, mounts, mut farm) = begin(time);
+        let (journeys, endings) = set_out(&mut farm, dirs, &mounts[..2]);
+        farm.pass(4 * PROMPT);
+        farm.world.revert(home_of(dirs[1]), &mut frozen);
+        farm.pass(8 * SECOND);
+        if let Some(ending) = endings.iter().find_map(|ending| ending.try_recv().ok()) {
+            return Err(format!("a call gave {ending:?}"));
+        }
+        mounts.iter().for_each(|&mount| farm.world.stop(mount, Stop::Crash));
+        check_tree(&mut farm, dirs, &journeys)
+    });
 }

@@ -475,6 +475,7 @@ impl Attacker {
             read_only: self.principal.role == Role::ReadOnly,
             release: Default::default(),
             borrowed: Vec::new(),
+            is_home: false,
         };
         self.actions.extend([Action::Connect(server), Action::Send(server, Request::Hello(hello))]);
     }

@@ -33,6 +33,7 @@ impl Siege {
             read_only: false,
             release: Default::default(),
             borrowed: Vec::new(),
+            is_home: false,
         };
         world.send_as_stranger(home, Request::Hello(hello));
         world.round();

@@ -155,6 +155,7 @@ impl Lockstep {
                     read_only: false,
                     release: Default::default(),
                     borrowed: Vec::new(),
+                    is_home: false,
                 };
                 let greeting = Greeting {
                     boot: BootId(1),

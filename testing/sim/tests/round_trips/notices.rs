@@ -63,6 +63,7 @@ fn a_reader_that_follows_again_and_again_leaves_a_writer_most_of_its_time() {
             read_only: true,
             release: Default::default(),
             borrowed: Vec::new(),
+            is_home: false,
         };
         world.send_as_stranger(server, Request::Hello(hello));
     }

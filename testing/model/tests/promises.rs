@@ -13,6 +13,7 @@ use sixfold_model::notices::{self, Notices};
 use sixfold_model::pages::{self, Pages};
 use sixfold_model::queue::{self, Queue};
 use sixfold_model::read_leases::{self, ReadLeases};
+use sixfold_model::rounds::{self, Rounds};
 use sixfold_model::search::{Model, NO_DEADLOCK, Promise, search};
 use sixfold_protocol::message::Mode::{Exclusive, Shared};
 
@@ -255,6 +256,28 @@ fn every_rule_about_notices_is_needed() {
         CountWithoutReading,
     ] {
         breaks(Notices { flaw: Some(flaw) }, notices::COPY_IS_CURRENT);
+    }
+}
+
+#[test]
+fn notices_beside_the_commit_and_reads_that_pass_writes_stay_in_order_across_leaders() {
+    holds(Rounds { flaw: None });
+}
+
+#[test]
+fn every_rule_about_rounds_is_needed() {
+    use rounds::Flaw::*;
+    use rounds::{FALSE_SIZE_IS_CORRECTED, NO_READ_GOES_BACK};
+    for (flaw, promise) in [
+        (ReadPassesNotice, NO_READ_GOES_BACK),
+        (ReadPassesConfirmedNotice, NO_READ_GOES_BACK),
+        (OrderByOwnEntry, notices::COPY_IS_CURRENT),
+        (LateByOwnEntry, notices::COPY_IS_CURRENT),
+        (AheadOfAnotherTerm, notices::COPY_IS_CURRENT),
+        (NoSecondLook, FALSE_SIZE_IS_CORRECTED),
+        (AnyNoticeSettles, FALSE_SIZE_IS_CORRECTED),
+    ] {
+        breaks(Rounds { flaw: Some(flaw) }, promise);
     }
 }
 

@@ -14,7 +14,7 @@
 //! - [`unrecorded_locks`]: a shared file lock that is taken on four servers keeps a writer out.
 //! - [`pages`]: a mapped file is one memory on all machines, whatever their kernels do meanwhile.
 //! - [`notices`]: a kernel has each change of an open file before anybody is shown that change, or else asks.
-//! - [`rounds`]: that holds too if it is told beside the commit, and no read goes behind what it has shown.
+//! - [`rounds`]: it gets no size that is lost, and no read that passes a write goes behind what it has shown.
 //! - [`holds`]: no append starts from a false end, whoever truncates meanwhile.
 //!
 //! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch

@@ -260,22 +260,21 @@ fn every_rule_about_notices_is_needed() {
 }
 
 #[test]
-fn notices_beside_the_commit_and_reads_that_pass_writes_stay_in_order_across_leaders() {
+fn notices_and_reads_that_pass_writes_stay_in_order_across_leaders() {
     holds(Rounds { flaw: None });
 }
 
 #[test]
 fn every_rule_about_rounds_is_needed() {
     use rounds::Flaw::*;
-    use rounds::{FALSE_SIZE_IS_CORRECTED, NO_READ_GOES_BACK};
+    use rounds::{NO_FALSE_SIZE, NO_READ_GOES_BACK};
     for (flaw, promise) in [
+        (NoticeBeforeFive, NO_FALSE_SIZE),
         (ReadPassesNotice, NO_READ_GOES_BACK),
-        (ReadPassesConfirmedNotice, NO_READ_GOES_BACK),
-        (OrderByOwnEntry, notices::COPY_IS_CURRENT),
-        (LateByOwnEntry, notices::COPY_IS_CURRENT),
-        (AheadOfAnotherTerm, notices::COPY_IS_CURRENT),
-        (NoSecondLook, FALSE_SIZE_IS_CORRECTED),
-        (AnyNoticeSettles, FALSE_SIZE_IS_CORRECTED),
+        (ReadBehindRoundSeesAll, notices::COPY_IS_CURRENT),
+        (CommitBeyondRound, notices::COPY_IS_CURRENT),
+        (ReadBeforeRepeat, NO_READ_GOES_BACK),
+        (TakeLateNotice, notices::COPY_IS_CURRENT),
     ] {
         breaks(Rounds { flaw: Some(flaw) }, promise);
     }

@@ -16,6 +16,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [alibis](decisions/alibis.md) | Proving a commit false after its witnesses have restarted | current |
 | [append-positions](decisions/append-positions.md) | The position after an append | current |
 | [appends-wait](decisions/appends-wait.md) | Appends wait while the kernel's size is false | superseded |
+| [audits-before-sessions](decisions/audits-before-sessions.md) | A mount's session waits for an audit | current |
 | [audits](decisions/audits.md) | A move leaves its receipts with the other set | current |
 | [borrowed-receipts](decisions/borrowed-receipts.md) | A reader borrows other mounts' receipts | current |
 | [bulk-data](decisions/bulk-data.md) | Bulk data: where the time goes | current |
@@ -78,6 +79,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [parallel-changes](decisions/parallel-changes.md) | A tree that many changes can edit at once | current |
 | [parallel-checks](decisions/parallel-checks.md) | The checks run side by side | current |
 | [parent-pointers](decisions/parent-pointers.md) | Inodes list their names | current |
+| [parts-of-ring-reads](decisions/parts-of-ring-reads.md) | A ring gets no part of a read | current |
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
 | [putting-back](decisions/putting-back.md) | When a salvage puts a version back | superseded |
@@ -113,6 +115,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [unasked-calls](decisions/unasked-calls.md) | Calls that the kernel answers without asking | current |
 | [unmarked-requests](decisions/unmarked-requests.md) | What the kernel's requests leave out | current |
 | [unrecorded-locks](decisions/unrecorded-locks.md) | Shared file locks on four servers | current |
+| [unseen-mappers](decisions/unseen-mappers.md) | Mappers that the keeper cannot see | current |
 | [volume-changes](decisions/volume-changes.md) | Commands that check first, and can be run again | current |
 | [ways-to-pages](decisions/ways-to-pages.md) | A way to every node and page | current |
 | [who-combines](decisions/who-combines.md) | Who combines: a server, although the holder is quicker on one hot file | current |

@@ -85,6 +85,7 @@ impl Sessions {
         let session = self.get(server);
         match reply {
             Reply::Receiving => session.receiving_at = Some(now),
+            Reply::Progress(progress) => self.handle_progress(server.set(), &progress, now),
             Reply::Lineage(lineage) => self.handle_lineage(server, &lineage, now),
             Reply::Stints(slot, stints) => self.handle_stints(server, slot.into(), &stints, now),
             Reply::Inode(_, InodeReply::Leased(ref lease)) => {
@@ -109,7 +110,6 @@ impl Sessions {
                 queue,
                 vouches_for: _,
                 lacks_peers,
-                receipt: _,
                 missed,
             } => {
                 let was_leased = session.is_leased(now);
@@ -198,6 +198,19 @@ impl Sessions {
         tracing::error!(%server, %invalid, "a server sent an invalid reply");
         self.act(Action::Disconnect(server));
         self.handle_lost(server, now);
+    }
+
+    pub(crate) fn redial_if_silent(&mut self, server: ServerId, silence: Duration, now: Instant) {
+        match self[server].unanswered_since() {
+            _ if self[server].state != State::Open => {}
+            None => self.ping(server, now),
+            Some(since) if now - since >= silence => {
+                self.act(Action::Disconnect(server));
+                self.handle_lost(server, now);
+                self.get(server).state = State::Closed { retry_at: now };
+            }
+            Some(_) => {}
+        }
     }
 
     pub(crate) fn handle_lost(&mut self, server: ServerId, now: Instant) {

@@ -97,6 +97,7 @@ mod tests {
                 reaches_five: true,
                 is_clean: false,
                 park_for: Default::default(),
+                receipt: None,
             };
             let [sent, deadline] = [serial, serial + 2].map(Duration::from_secs);
             forwards.note_sent(InodeId::ROOT, &forward, sent, deadline);
@@ -110,15 +111,7 @@ mod tests {
         assert_eq!(last_start(1, Forwarded::Declined { in_doubt: true }), Some(4));
         assert_eq!(last_start(2, Forwarded::Declined { in_doubt: true }), Some(3));
         assert_eq!(
-            last_start(
-                2,
-                Forwarded::Done {
-                    result: Default::default(),
-                    take_lock: false,
-                    seen: None,
-                    synced: Default::default()
-                }
-            ),
+            last_start(2, Forwarded::Done { result: Default::default(), take_lock: false, seen: None }),
             None
         );
     }

@@ -29,6 +29,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [diverged-stores](decisions/diverged-stores.md) | When a diverged store may catch up | current |
 | [encryption](decisions/encryption.md) | Encryption: rustls for the records, and handshakes on other threads | current |
 | [errors-for-guessed-names](decisions/errors-for-guessed-names.md) | An error where the mount guessed about names | current |
+| [exact-sizes](decisions/exact-sizes.md) | Every holder hears of every size | current |
 | [fence](decisions/fence.md) | A fence keeps reads from old sizes, and no size is raised for that | current |
 | [file-locks](decisions/file-locks.md) | File locks that are lost | superseded |
 | [forecasting-hidden-writes](decisions/forecasting-hidden-writes.md) | Forecasting a hidden write | superseded |

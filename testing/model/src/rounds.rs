@@ -140,10 +140,14 @@ impl Rounds {
         }
         let due = if self.has(Flaw::NoticeBeforeFive) { state.sent } else { state.on_five };
         match state.round {
-            None if state.committed < due => next.step(format_args!("a round begins"), |it| it.begin_round(due)),
-            Some(round) if !round.is_over => next.step(format_args!("the servers give the holder up"), |state| {
-                (state.round, state.is_unsure) = (Some(Round { is_over: true, ..round }), true);
-            }),
+            None if state.committed < due => {
+                next.step(format_args!("a round begins"), |it| it.begin_round(due))
+            }
+            Some(round) if !round.is_over => {
+                next.step(format_args!("the servers give the holder up"), |state| {
+                    (state.round, state.is_unsure) = (Some(Round { is_over: true, ..round }), true);
+                })
+            }
             Some(Round { of, read, .. }) if of.seq <= state.on_five => {
                 next.step(format_args!("the round's entries commit"), |state| {
                     state.committed = if self.has(Flaw::CommitBeyondRound) { state.on_five } else { of.seq };
@@ -163,7 +167,9 @@ impl Rounds {
             });
         }
         match state.round.filter(|_| !self.has(Flaw::ReadPassesNotice)) {
-            None => next.step(format_args!("a read passes the entries in flight"), |it| it.answer(it.committed)),
+            None => {
+                next.step(format_args!("a read passes the entries in flight"), |it| it.answer(it.committed))
+            }
             Some(round) => next.step(format_args!("a read waits for the round"), |state| {
                 let seq = if self.has(Flaw::ReadBehindRoundSeesAll) { state.sent } else { round.of.seq };
                 state.round = Some(Round { read: Some(seq), ..round });

@@ -55,4 +55,4 @@ A blind mount within its limit was aborted once too, since its keeper was starve
 - A module that gives no label, such as Landlock, does not make a mount blind. Its halts end in an abort. After an abort, it could still shield the mapper of a file that has no spare.
 - No test has a mount with a label, or `maps` that are denied for a mapper. The kernel that we had has no module that does either.
 
-Our first test of a chain used plain `fork`. Each link then waited for the paused mount as it ended, and four such tests used up the machine's process numbers. The links now share their memory.
+Our first test of a chain used plain `fork`. Each link then waited for the paused mount as it ended, and four such tests used up the machine's process numbers. The links now share their memory, and each lives 0.3 ms. The old keeper caught that chain in the one run that we tried, so the test no longer shows the old bug.

@@ -16,6 +16,7 @@ An independent rig ran its 75 scenarios, four at a time, with seed 699983, and c
 
 The last is in no list of known issues yet, and is not traced. One log has an `EndPageLease` that was still waiting after 10 s, so page leases are the first suspect. A cut outside a turn now takes that lease, which would make this a new bug.
 We then ran that scenario once more on each build, with the same seed. Both held, with a slowest call of 3.84 s on b0e84e99 and 6.47 s on 39da6503. That neither clears the new code nor convicts it.
+[A likely cause](../bugs/mount/jammed-holder-keeps-its-lease.md) has since been reproduced.
 
 ## The scripts of earlier bugs
 

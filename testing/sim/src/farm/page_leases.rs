@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use sixfold_fs::inode::Kind;
 use sixfold_fs::ops::{Read, ReadPages, WriteBack};
 use sixfold_fs::{Client, Error, Locking, PageLease, Result};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
-use super::{Farm, MILLISECOND, PROMPT, SECOND, home_of, on_cases, slowest};
-use crate::world::{NodeId, Stop};
+use super::{Farm, MILLISECOND, PROMPT, SECOND, create, home_of, on_cases, slowest};
+use crate::world::{Flaw, NodeId, Stop};
 
 fn take(farm: &mut Farm, node: NodeId, file: InodeId) -> PageLease {
     farm.call(node, async move |client| client.write(file, 0, "old".into()).await);
@@ -107,6 +108,41 @@ fn a_silent_holder_loses_its_lease_only_to_a_client_that_needs_the_file() {
         );
         assert_eq!(read(&mut farm, other, file).0, if saved.1.is_ok() { "new" } else { "old" });
         Ok(())
+    });
+}
+
+/// The holder's large writes jam each connection that they use, and its small call under the lease waits behind them.
+#[test]
+#[ignore = "known issue: jammed-holder-keeps-its-lease"]
+fn a_lease_whose_call_cannot_get_through_is_free_within_10_s() {
+    on_cases(24, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, [holder, writer]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
+        let other = farm.make(async |client| create(&client, InodeId::ROOT, "other", Kind::File).await);
+        let lease = take(&mut farm, holder, file);
+        farm.pass_some_of(SECOND);
+        farm.world.network.set_flaw(holder, Some(Flaw::NoLargePackets));
+        for file in [file, other] {
+            farm.start(holder, async move |client| {
+                for _ in 0..100 {
+                    _ = client.write(file, 0, vec![1; 50_000].into()).await;
+                    client.sleep(10 * MILLISECOND).await;
+                }
+            });
+        }
+        farm.pass(10 * MILLISECOND);
+        farm.start(holder, async move |client| {
+            _ = client.write(file, 0, "new".into()).await;
+            lease.give_back().await
+        });
+        let write = farm.start(writer, async move |client| {
+            let began = client.now();
+            client.write(file, 0, "f".into()).await.map(|_| client.now() - began)
+        });
+        match farm.wait(write, 60 * SECOND) {
+            Some(Ok(took)) if took < 10 * SECOND => Ok(()),
+            outcome => Err(format!("the writer is kept out: {outcome:?}")),
+        }
     });
 }
 

@@ -48,6 +48,11 @@ would leave intents that hold names up for a second more than the change of home
 | Three calls on a popular name, with no fault or a death | 2,000 | 5.1 million |
 | A close after a death beside another errand, or alone among the other faults | 1,256 | 1.1 million |
 
-These counts are from before an errand that is alone on its name guessed its victim.
+These counts are from before an errand that is alone on its name guessed its victim. The larger searches of `sixfold-model` are from afterwards, and hold.
+
+| Larger search | Scenarios | States |
+|---|---|---|
+| Three calls, each an errand or its mount's own, on files and on directories | 78,812 | 72 million |
+| A close among timeouts, beside any other call | 2,312 | 119 million |
 
 The model leaves file locks, marks and the pruning of replies to the simulator. `sixfold-sim --runs crowds` was written for that, and the protocol before errands passed its first 600 seeds.

@@ -89,6 +89,9 @@ fn four_servers_that_agree_can_read_a_file_that_was_being_written_when_all_lost_
         }
         let mut farm = Farm::new(case);
         let (file, writer) = (farm.make_file(), farm.world.add_node(None, Locking::Eager));
+        // A server whose session opened only after the first write would take no part in the second.
+        farm.call(writer, async move |client| client.stat(file).await);
+        farm.pass(PROMPT);
         let append = async move |client: Client| client.append(file, LINE).await;
         farm.call(writer, append);
         farm.pass(2 * SECOND);

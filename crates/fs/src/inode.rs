@@ -13,7 +13,7 @@ use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, STRIPE, ServerI
 
 use crate::access_list::Lists;
 pub use crate::numbers::{Count, Numbering};
-use crate::ops::{DecodedLocks, Edit, Lulls, PageHolder, Queued, TurnId};
+use crate::ops::{DecodedLocks, Edit, Lulls, PageHolder, TurnId};
 use crate::pointer::PackedSum;
 
 /// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.
@@ -125,17 +125,12 @@ impl InodeState {
 
     /// Gives since when a transaction's intent has been known to stand. An operation is thus only as patient as the intent
     /// is young, and does not wait afresh for each of several that were abandoned together.
-    ///
-    /// A place in a queue ages only from when it first holds something up, since until then it is waiting itself.
     pub(crate) fn note_in_the_way(&mut self, tx: OpId, now: Instant) -> Instant {
         if let Some(since) = self.intents_seen_at.get(&tx) {
             return *since;
         }
-        let seen_at = |intent: &Intent| {
-            let ages = intent.tx == tx || intent.place().is_none();
-            Some((intent.tx, self.intents_seen_at.get(&intent.tx).copied().or(ages.then_some(now))?))
-        };
-        self.intents_seen_at = self.intents.iter().filter_map(seen_at).collect();
+        let seen_at = |it: &Intent| (it.tx, self.intents_seen_at.get(&it.tx).copied().unwrap_or(now));
+        self.intents_seen_at = self.intents.iter().map(seen_at).collect();
         now
     }
 
@@ -312,11 +307,6 @@ impl Intent {
 
     pub(crate) fn only_moves_times_or_subdirectories(&self) -> bool {
         self.edits.iter().all(|edit| matches!(edit, Edit::SetName(_) | Edit::Move(_) | Edit::Touch(_)))
-    }
-
-    /// The place in a name's queue that this intent is, if it is one.
-    pub(crate) fn place(&self) -> Option<&Queued> {
-        if let [Edit::Queued(place)] = &self.edits[..] { Some(place) } else { None }
     }
 }
 

@@ -12,7 +12,7 @@ use crate::inode::{
 };
 use crate::item::DirEntry;
 use crate::ops::{
-    Ballot, Birth, HoldName, Link, Listed, Move, Output, PauseNames, Queued, Repoint, SetName, Touch, Unlink,
+    Birth, HoldName, Link, Listed, Move, Output, PauseNames, Queued, Repoint, SetName, Touch, Unlink,
 };
 use crate::pointer::{PackedSum, Pointer, Stamp};
 use crate::{Conflict, Error};
@@ -118,8 +118,6 @@ fn answers() -> Vec<u8> {
         Output::DirEntry(Some(ENTRY)),
         Output::Listing(vec![Listed { position: 2, name: "name".into(), entry: ENTRY }]),
         Output::FileLock(Some(LOCK)),
-        Output::Ballot(Ballot::Voted),
-        Output::Ballot(Ballot::Queued(Some(ENTRY))),
     ];
     let errors = {
         use Error::*;

@@ -526,11 +526,10 @@ impl Rules for Repoint {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct PauseNames;
 
-/// Changes nothing, but holds a place in the queue for a name. A directory lays this edit in place of a vote.
+/// Changes nothing. Up to disk format 10, a directory stored the places in a queue for a name as these.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Queued {
     pub name: Name,
-    /// What the name will lead to after this transaction, and so the victim of the next.
     pub to: Option<DirEntry>,
 }
 
@@ -576,7 +575,6 @@ impl Rules for Queued {
         false
     }
 
-    /// Only the directory may give a place.
     fn check(&self, _: &mut View) -> Step<()> {
         Err(Error::Invalid.into())
     }

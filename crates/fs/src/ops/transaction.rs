@@ -6,16 +6,16 @@ use serde::Deserialize;
 use sixfold_log::{Growth, Properties, Reads};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::read_lease::Part;
-use sixfold_protocol::validate::{Checked, Sender, count, ensure};
+use sixfold_protocol::validate::{Checked, Sender, count};
 use sixfold_protocol::{ClientId, InodeId, LogError, OpId, TermId, unless_planted, wire};
 
-use super::directory::{has_entries, search};
-use super::edit::{Edit, Queued, SetName};
+use super::directory::has_entries;
+use super::edit::Edit;
 use super::view::{refuse, wait_for};
 use super::{Operation, Step, View, pointers};
 use crate::access_list::AccessList;
-use crate::inode::{Attrs, Decider, InodeState, Intent, Kind, Life, Role, TxRecord};
-use crate::item::{DirEntry, Family, Name, entry_key, vote_slot_key};
+use crate::inode::{Attrs, Decider, InodeState, Intent, Life, Role, TxRecord};
+use crate::item::{Family, Name, entry_key, vote_slot_key};
 use crate::validate::{self, NAMED_MAX, PARTS_MAX};
 use crate::{Conflict, Error};
 
@@ -38,7 +38,6 @@ pub struct Vote {
     /// Given to a decider only: the inodes that have voted before it.
     pub decides: Option<Vec<InodeId>>,
     pub conditions: Conditions,
-    pub turn: Turn,
 }
 
 /// What a vote requires besides its edits. A `chmod` or `chown` waits for the intent, so each stays true.
@@ -61,27 +60,8 @@ pub struct Heritage {
     pub list: Option<AccessList>,
 }
 
-/// How a vote treats the queue for the name of its last edit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub enum Turn {
-    /// It passes the queue.
-    Pass,
-    /// It joins the queue if there is one, or if the name leads to another file than the edit expects.
-    Join,
-    /// It has a place, and waits until that place is the first.
-    Take,
-}
-
-/// What an inode has done with a [`Vote`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub enum Ballot {
-    Voted,
-    /// It has given the transaction a place in the queue instead. This is what the name will lead to by its turn.
-    Queued(Option<DirEntry>),
-}
-
 impl Operation for Vote {
-    type Output = Ballot;
+    type Output = ();
     const PROPERTIES: Properties = Properties::WRITE;
 
     fn properties(&self) -> Properties {
@@ -101,10 +81,9 @@ impl Operation for Vote {
     }
 
     fn validate(&self, sender: Sender) -> Checked {
-        let Self { intent, waits_below: _, decides, conditions, turn } = self;
+        let Self { intent, waits_below: _, decides, conditions } = self;
         let Conditions { is_owner: _, owners_vote: _, heritage: _, term: _ } = conditions;
         sender.is("a transaction", intent.tx.client)?;
-        ensure(*turn == Turn::Pass || self.target().is_some(), "a vote takes turns for no name")?;
         count("the number of inodes in a transaction", decides.as_ref().map_or(0, Vec::len), PARTS_MAX)?;
         validate::intent(intent)
     }
@@ -118,14 +97,10 @@ impl Operation for Vote {
         Reads { part: self.changes().pop().filter(|_| decides_alone), ..Reads::default() }
     }
 
-    fn apply(&self, inode: &mut View) -> Step<Ballot> {
+    fn apply(&self, inode: &mut View) -> Step<()> {
         let Intent { tx, slot, deciders, edits, .. } = &self.intent;
         let decider = deciders.iter().find(|decider| decider.inode == inode.id());
         let decides_alone = decider.is_some() && deciders.len() == 1;
-        // Such a vote would lay an intent past the limit.
-        if self.turn == Turn::Take && !decides_alone {
-            return Err(Error::Invalid.into());
-        }
         let mark = inode.state().abort_watermark;
         if decider.is_some_and(|decider| {
             unless_planted!(
@@ -141,7 +116,6 @@ impl Operation for Vote {
         }) {
             return refuse(Conflict::Aborted);
         }
-        self.wait_for_turn(inode)?;
         self.give_way_to_older_calls(inode)?;
         // A directory in which others keep making names would never be without intents.
         if matches!(edits[..], [Edit::Unlink(_)]) && has_entries(inode.state()) {
@@ -150,18 +124,14 @@ impl Operation for Vote {
         let in_the_way = |laid: &Edit| edits.iter().any(|edit| edit.rules().waits_for(laid, inode.id()));
         wait_by_rank(inode, self.waits_below, in_the_way)?;
         self.give_way_to_starving_call(inode)?;
-        if inode.state().intents.len() >= INTENTS_MAX && self.turn != Turn::Take {
+        if inode.state().intents.len() >= INTENTS_MAX {
             wait_by_rank(inode, self.waits_below, |laid| laid.held_name().is_none())?;
-        }
-        if let Some(victim) = self.join_queue(inode)? {
-            return Ok(Ballot::Queued(victim));
         }
         self.check(inode, edits)?;
 
         let intent = Intent { time: inode.wall(), mtime: None, ..self.intent.clone() };
         if decides_alone {
             fetch_pointers(inode, edits)?;
-            inode.state_mut().intents.retain(|place| place.tx != *tx);
             let laid_before = inode.state().intents.len();
             carry_out(inode, &intent, laid_before);
             remember(
@@ -179,24 +149,14 @@ impl Operation for Vote {
         } else {
             inode.state_mut().intents.push(intent);
         }
-        Ok(Ballot::Voted)
+        Ok(())
     }
 }
 
 impl Vote {
     /// A vote with no conditions, whose transaction holds nothing else.
     pub fn new(intent: Intent) -> Self {
-        Self {
-            intent,
-            waits_below: u64::MAX,
-            decides: None,
-            conditions: Conditions::default(),
-            turn: Turn::Pass,
-        }
-    }
-
-    fn target(&self) -> Option<&SetName> {
-        if let Some(Edit::SetName(target)) = self.intent.edits.last() { Some(target) } else { None }
+        Self { intent, waits_below: u64::MAX, decides: None, conditions: Conditions::default() }
     }
 
     fn check(&self, inode: &mut View, edits: &[Edit]) -> Step<()> {
@@ -224,31 +184,15 @@ impl Vote {
         Ok(())
     }
 
-    /// Holds a vote that has a place up until that place is the first.
-    fn wait_for_turn(&self, inode: &View) -> Step<()> {
-        let Some(target) = self.target().filter(|_| self.turn == Turn::Take) else { return Ok(()) };
-        let places = || queue(&inode.state().intents, &target.name).map(|(intent, _)| intent);
-        if !places().any(|place| place.tx == self.intent.tx) {
-            return refuse(Conflict::Aborted);
-        }
-        wait_for(places().next().filter(|first| first.tx != self.intent.tx))
-    }
-
     /// Rule 12. The refusal names the youngest of the older calls, so each call waits for the one before it, as in a queue.
     fn give_way_to_older_calls(&self, inode: &View) -> Step<()> {
-        // A transaction that has a place came before the holds, and all behind it rely on it.
-        if self.turn == Turn::Take {
-            return Ok(());
-        }
         let is_set = |name: &Name| self.intent.edits.iter().any(|edit| edit.name() == Some(name));
-        let joins = |name: &Name| self.turn == Turn::Join && self.target().is_some_and(|it| it.name == *name);
         let is_in_the_way = |other: &&Intent| {
-            let passed = other.place().map(|place| &place.name).filter(|name| !joins(name));
             unless_planted!(
                 other.rank > self.intent.rank,
                 "transaction-12-give-way-to-a-hold-of-any-rank",
                 other.tx.client != self.intent.tx.client
-            ) && other.edits.iter().filter_map(Edit::held_name).chain(passed).any(is_set)
+            ) && other.edits.iter().filter_map(Edit::held_name).any(is_set)
         };
         let older = inode.state().intents.iter().filter(is_in_the_way).min_by_key(|other| other.rank);
         older.map_or(Ok(()), |older| refuse(Conflict::Outranked { inode: inode.id(), tx: older.tx }))
@@ -265,41 +209,6 @@ impl Vote {
         }
         Ok(())
     }
-
-    /// Gives the transaction a place in the queue if it needs one, and then returns its future victim.
-    fn join_queue(&self, inode: &mut View) -> Step<Option<Option<DirEntry>>> {
-        let Some(target) = self.target().filter(|_| self.turn == Turn::Join) else { return Ok(None) };
-        let present = search(inode, &target.name)?;
-        let last =
-            queue(&inode.state().intents, &target.name).last().map(|(intent, place)| (intent.tx, place.to));
-        if last.is_none() && present == target.from {
-            return Ok(None);
-        }
-        let victim = last.map_or(present, |(_, to)| to);
-        // In any of these cases the call has more to decide than which file loses a link.
-        let is_victim = |entry: Option<DirEntry>| entry.map(|it| it.inode) == victim.map(|it| it.inode);
-        if is_victim(target.to)
-            || is_victim(target.from)
-            || victim.is_some_and(|it| it.kind == Kind::Directory)
-        {
-            let after_last = last.map(|(tx, _)| Conflict::Outranked { inode: inode.id(), tx });
-            return refuse(after_last.unwrap_or(Conflict::Outdated));
-        }
-        // A transaction that is going to be refused must not get a place, since all behind it would lose theirs.
-        let mut edits = self.intent.edits.clone();
-        edits.pop();
-        edits.push(SetName { from: present, ..target.clone() }.into());
-        self.check(inode, &edits)?;
-        let edits = vec![Queued { name: target.name.clone(), to: target.to }.into()];
-        let deciders = Vec::from_iter(self.intent.deciders.first().copied());
-        inode.state_mut().intents.push(Intent { deciders, edits, ..self.intent.clone() });
-        Ok(Some(victim))
-    }
-}
-
-/// The places in the queue for a name, in order.
-fn queue<'a>(intents: &'a [Intent], name: &Name) -> impl Iterator<Item = (&'a Intent, &'a Queued)> {
-    intents.iter().filter_map(move |intent| Some((intent, intent.place().filter(|it| it.name == *name)?)))
 }
 
 /// Holds an operation up behind the intents that have an edit `in_the_way`, if all have a rank below `waits_below`.
@@ -442,21 +351,8 @@ impl Operation for Resolve {
         if self.committed && inode.state().pointers.count > 1 {
             fetch_pointers(inode, &inode.state().intents[index].edits.clone())?;
         }
-        let intents = &mut inode.state_mut().intents;
-        let intent = intents.remove(index);
-        if let Some(dropped) = intent.place() {
-            // Rule 10.
-            let is_behind = |later: &mut Intent| {
-                later.place().is_some_and(|it| {
-                    unless_planted!(
-                        it.name == dropped.name,
-                        "transaction-10-keep-the-places-behind-a-dropped-one",
-                        false
-                    )
-                })
-            };
-            intents.extract_if(index.., is_behind).for_each(drop);
-        } else if self.committed {
+        let intent = inode.state_mut().intents.remove(index);
+        if self.committed {
             carry_out(inode, &intent, index);
             let (own, others): (Vec<&Decider>, _) =
                 intent.deciders.iter().partition(|it| it.inode == inode.id());

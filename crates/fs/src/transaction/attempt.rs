@@ -13,8 +13,8 @@ use super::{FarVotes, Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
 use crate::ops::{
-    Ballot, Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Move, Outcome, RecallLeases, Resolve,
-    ResolveNow, SetName, Touch, Turn, Unlink, Vote,
+    Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Move, Outcome, RecallLeases, Resolve,
+    ResolveNow, SetName, Touch, Unlink, Vote,
 };
 use crate::pointer::Pointer;
 use crate::{Client, Conflict, Error, Locking, LogError, Result, placement};
@@ -40,11 +40,10 @@ pub(super) struct Attempt<'a> {
     deciders: Vec<Decider>,
     /// The lock term of a new inode that decides.
     term: Option<TermId>,
-    turn: Turn,
     /// The inodes that may have an intent.
     laid: BTreeSet<InodeId>,
     /// A birth that this attempt has stopped waiting for.
-    slow_birth: Option<RemoteHandle<Result<Ballot>>>,
+    slow_birth: Option<RemoteHandle<Result<()>>>,
     began_at: Instant,
 }
 
@@ -57,7 +56,6 @@ impl<'a> Attempt<'a> {
             lessons.rank
         };
         client.coordinator().under_way.lock().insert(tx);
-        let turn = if transaction.takes_any_victim { Turn::Join } else { Turn::Pass };
         let vote_slots = &mut *client.coordinator().vote_slots.lock();
         let slot = (0..u32::MAX).take_while(|number| !vote_slots.insert(*number)).count() as u32;
         let (parts, deciders, laid) = Default::default();
@@ -71,7 +69,6 @@ impl<'a> Attempt<'a> {
             parts,
             deciders,
             term: None,
-            turn,
             laid,
             slow_birth: None,
             began_at: client.now(),
@@ -116,7 +113,6 @@ impl<'a> Attempt<'a> {
     /// Asks for every vote, in an attempt that has no deciders and so changes nothing (rule 13). Gives a refusal that was made
     /// while the directories held the names as expected, or else a conflict.
     pub(super) async fn rehearse(mut self) -> Error {
-        self.turn = Turn::Pass;
         self.find_parts();
         let refusal = self.find_refusal().await.err();
         self.client.coordinator().under_way.lock().remove(&self.tx);
@@ -167,7 +163,6 @@ impl<'a> Attempt<'a> {
             }
         }
         edits.extend(target.1.to.map(|entry| entry.inode).zip(arrival.clone()));
-        // The target's edit must be its directory's last, because that is the one which takes turns.
         edits.extend(names().map(|(dir, edit)| (*dir, edit.clone().into())));
         self.parts.clear();
         edits.into_iter().for_each(|(inode, edit)| self.parts.entry(inode).or_default().push(edit));
@@ -206,10 +201,7 @@ impl<'a> Attempt<'a> {
         if is_planted!("transaction-11-walk-before-the-moved-directory-has-voted") {
             self.ask_first(&first).await?;
         }
-        match self.ask_directory().await? {
-            Ballot::Voted => Ok(()),
-            Ballot::Queued(victim) => self.take_turn(victim).await,
-        }
+        self.ask_directory().await
     }
 
     /// Rule 11.
@@ -319,7 +311,7 @@ impl<'a> Attempt<'a> {
 
     /// Asks all together, unless some are in slower sets. Those go first, because an intent in a quick set would be taken for
     /// abandoned while it waited for them.
-    async fn ask_slowest_first(&self, inodes: &[InodeId]) -> Vec<(InodeId, Result<Ballot>)> {
+    async fn ask_slowest_first(&self, inodes: &[InodeId]) -> Vec<(InodeId, Result<()>)> {
         let mut by_patience = BTreeMap::<_, Vec<InodeId>>::new();
         for set in BTreeSet::from_iter(inodes.iter().map(|inode| inode.set())) {
             let group = by_patience.entry(self.client.allow(INTENT_PATIENCE, set)).or_default();
@@ -355,19 +347,19 @@ impl<'a> Attempt<'a> {
             {
                 Err(Error::Conflict(Conflict::Aborted))
             }
-            answer => answer.map(drop).map_err(Error::nothing_changed),
+            answer => answer.map_err(Error::nothing_changed),
         }
     }
 
     /// Asks the sole decider.
-    async fn ask_directory(&mut self) -> Result<Ballot> {
+    async fn ask_directory(&mut self) -> Result<()> {
         if is_planted!("transaction-02-decide-as-younger-than-the-intents") {
             self.deciders[0].seen =
                 self.deciders[0].seen.max(self.client.seen(self.directory()).unwrap_or(0));
         }
         let answer = self.ask(self.directory()).await;
         match answer {
-            Ok(Ballot::Voted) => _ = self.laid.remove(&self.directory()),
+            Ok(()) => _ = self.laid.remove(&self.directory()),
             _ => self.note_answer(self.directory(), &answer),
         }
         answer
@@ -378,10 +370,7 @@ impl<'a> Attempt<'a> {
         self.note_answer(self.directory(), &of_directory);
         self.note_answer(second.inode, &of_second);
         match (of_directory, of_second) {
-            (Ok(Ballot::Queued(victim)), _) => self.take_turn(victim).await,
-            (Ok(Ballot::Voted), Err(doubt))
-                if doubt.is_unknown() && self.client.is_writable(second.inode.set()) =>
-            {
+            (Ok(()), Err(doubt)) if doubt.is_unknown() && self.client.is_writable(second.inode.set()) => {
                 match unless_planted!(
                     self.find_outcome(second).await,
                     "transaction-outcome-try-again-without-asking",
@@ -392,45 +381,11 @@ impl<'a> Attempt<'a> {
                     Err(_) => Err(doubt),
                 }
             }
-            (one, other) => std::cmp::max_by_key(other, one, weight).map(drop),
+            (one, other) => std::cmp::max_by_key(other, one, weight),
         }
     }
 
-    /// Goes on after the directory has given the transaction a place in the queue, and named its victim.
-    async fn take_turn(&mut self, victim: Option<DirEntry>) -> Result<()> {
-        // The answer may have come from the directory's reply cache, which any writer can fill.
-        let arrival = self.transaction.target.1.to.map(|entry| entry.inode);
-        let is_impossible = |victim: DirEntry| victim.inode.is_directory() || Some(victim.inode) == arrival;
-        if self.turn != Turn::Join || victim.is_some_and(is_impossible) {
-            return Err(self.false_ballot());
-        }
-        self.client.count(|stats| stats.transactions_queued += 1);
-        let guess = std::mem::replace(&mut self.transaction.target.1.from, victim);
-        if let Some(guess) = guess.filter(|guess| self.laid.remove(&guess.inode)) {
-            let (client, tx) = (self.client.clone(), self.tx);
-            self.client
-                .spawn(async move { _ = client.apply(guess.inode, Resolve { tx, committed: false }).await });
-        }
-        (self.turn, self.deciders) = (Turn::Take, vec![self.deciders[0]]);
-        self.find_parts();
-        // The victim is only a forecast, so its refusal may be beside the point.
-        let forecast_refused = |error: Error| match error.may_be_outdated() {
-            true => Error::Conflict(Conflict::Outdated),
-            false => error,
-        };
-        self.ask_first(victim.map(|entry| entry.inode).as_slice()).await.map_err(forecast_refused)?;
-        match self.ask_directory().await? {
-            Ballot::Voted => Ok(()),
-            Ballot::Queued(_) => Err(self.false_ballot()),
-        }
-    }
-
-    fn false_ballot(&self) -> Error {
-        tracing::error!(inode = %self.directory(), "a directory has answered a vote in a way that no leader would");
-        LogError::Damaged(self.directory()).into()
-    }
-
-    async fn ask(&self, inode: InodeId) -> Result<Ballot> {
+    async fn ask(&self, inode: InodeId) -> Result<()> {
         let vote = self.vote_of(inode);
         let client = if vote.decides.is_some() { &self.deciding(inode) } else { self.client };
         self.interpret(inode, client.apply_under_file_locks(inode, vote).await)
@@ -452,12 +407,11 @@ impl<'a> Attempt<'a> {
                 heritage: self.transaction.heritage.clone().filter(|_| is_directory),
                 term: self.term.filter(|_| is_new),
             },
-            turn: if is_directory { self.turn } else { Turn::Pass },
         }
     }
 
     /// What an inode's answer means if the inode is gone.
-    fn interpret(&self, inode: InodeId, answer: Result<Ballot>) -> Result<Ballot> {
+    fn interpret(&self, inode: InodeId, answer: Result<()>) -> Result<()> {
         let edits = &self.parts[&inode][..];
         let (is_victim, is_new) = (matches!(edits, [Edit::Unlink(_)]), matches!(edits, [Edit::Birth(_)]));
         match answer {
@@ -470,7 +424,7 @@ impl<'a> Attempt<'a> {
                         true
                     ) =>
             {
-                Ok(Ballot::Voted)
+                Ok(())
             }
             // The directory may have voted long ago, and have dropped that vote before another call emptied the victim.
             Err(Error::Gone(_)) if is_victim => Err(LogError::Unknown { inode, down: Vec::new() }.into()),
@@ -483,20 +437,18 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Rules 8 and 9.
+    /// Rule 8.
     fn waits_below(&self, voter: InodeId) -> u64 {
         let is_asked_later = |inode: InodeId| inode == self.directory() && self.deciders.len() == 1;
         let mut others = self.parts.iter().filter(|(inode, _)| **inode != voter && !is_asked_later(**inode));
-        if self.turn == Turn::Take {
-            unless_planted!(LINK_RANK + 1, "transaction-09-wait-for-anything-while-queued", u64::MAX)
-        } else if others.any(|(inode, edits)| edits.iter().any(|edit| edit.rules().can_deadlock(*inode))) {
+        if others.any(|(inode, edits)| edits.iter().any(|edit| edit.rules().can_deadlock(*inode))) {
             self.rank
         } else {
             u64::MAX
         }
     }
 
-    fn note_answer(&mut self, inode: InodeId, answer: &Result<Ballot>) {
+    fn note_answer(&mut self, inode: InodeId, answer: &Result<()>) {
         if weight(answer) <= Weight::InDoubt {
             self.laid.insert(inode);
         }
@@ -575,7 +527,7 @@ enum Weight {
     Failure,
 }
 
-fn weight(answer: &Result<Ballot>) -> Weight {
+fn weight(answer: &Result<()>) -> Weight {
     match answer {
         Ok(_) => Weight::Laid,
         Err(error) if error.is_unknown() => Weight::InDoubt,

@@ -11,7 +11,7 @@ use serde_json::Value;
 use sixfold_cluster::{Connection, Options};
 use sixfold_fs::inode::{self, Decider, Intent, Kind};
 use sixfold_fs::item::DirEntry;
-use sixfold_fs::ops::{Ballot, Edit, Link, Move, Repoint, SetAttrs, SetName, Unlink, Vote};
+use sixfold_fs::ops::{Edit, Link, Move, Repoint, SetAttrs, SetName, Unlink, Vote};
 use sixfold_fs::pointer::Pointer;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::query::{Answer, Query};
@@ -57,7 +57,7 @@ impl Vandal {
             host: None,
         };
         let (client, vote) = (self.0.client().clone(), Vote { decides, ..Vote::new(intent) });
-        assert_eq!(self.0.block_on(async move { client.apply(inode, vote).await }), Ok(Ballot::Voted));
+        assert_eq!(self.0.block_on(async move { client.apply(inode, vote).await }), Ok(()));
     }
 
     fn edit(&self, inode: InodeId, edit: impl Into<Edit>) {

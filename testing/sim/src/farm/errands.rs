@@ -146,11 +146,11 @@ impl Publishers {
         self.run();
     }
 
-    /// The replaces of the next second, none of which may fail, and the slowest of them.
+    /// The rate of the next half second's replaces, none of which may fail, and the slowest of them.
     fn run(&mut self) -> (usize, Duration) {
-        self.farm.pass(SECOND);
+        self.farm.pass(SECOND / 2);
         let times = Vec::from_iter(self.programs.iter().flat_map(Program::times));
-        (times.len(), times.into_iter().max().unwrap_or_default())
+        (2 * times.len(), times.into_iter().max().unwrap_or_default())
     }
 }
 

@@ -6,7 +6,7 @@ use fastrand::Rng;
 use rayon::prelude::*;
 use sixfold_fs::inode::{Attrs, Kind, Life};
 use sixfold_fs::item::{DirEntry, entry_key};
-use sixfold_fs::ops::{Ballot, Output, SetAttrs};
+use sixfold_fs::ops::{Made, Output, SetAttrs};
 use sixfold_fs::{Error, InodeState, LogError, Rename, Result};
 use sixfold_log::{StateMachine, forge_replies};
 use sixfold_protocol::access::Role;
@@ -67,12 +67,13 @@ fn rename_answered_with(answer: Result<Output>) -> Option<Result<()>> {
 }
 
 #[test]
-fn a_rename_believes_no_victim_that_its_directory_could_not_have_named() {
-    let [moved, _, dir, other_dir, _] = Attacker::inodes();
-    for victim in [moved, dir, other_dir] {
-        let renamed = rename_answered_with(Ok(Ballot::Queued(Some(entry(victim))).into()));
-        assert_eq!(renamed, Some(Err(LogError::Damaged(dir).into())));
-    }
+fn a_rename_takes_no_other_transactions_commit_for_its_own() {
+    let renamed = rename_answered_with(Ok(made(Vec::new())));
+    assert!(matches!(renamed, Some(Err(_))), "{renamed:?}");
+}
+
+fn made(unshown: Vec<InodeId>) -> Output {
+    Made { tx: OpId { client: ClientId(1), counter: 1 }, unshown }.into()
 }
 
 #[test]
@@ -81,9 +82,9 @@ fn every_call_ends_whatever_well_formed_replies_have_been_cached_for_it() {
         let (mut farm, mut rng, inodes) = (Farm::slower(seed), Rng::with_seed(seed), Attacker::inodes());
         let (mount, choose) = (farm.idle_mount(), &mut |end| rng.usize(..end));
         let forge = &mut Forge::new(choose, &inodes, farm.world.client(mount).unwrap().id());
-        // Chance alone would seldom give a vote a ballot.
+        // Chance alone would seldom give an errand its type of answer.
         plant_replies(&mut farm, mount, || match forge.below(3) {
-            0 => Ok(Ballot::Queued(Some(entry(forge.pick(&inodes)))).into()),
+            0 => Ok(made(vec![forge.pick(&inodes)])),
             1 => Err(Error::Conflict(forge.any())),
             _ => forge.any(),
         });

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sixfold_fs::InodeState;
 use sixfold_fs::inode::Intent;
-use sixfold_fs::ops::{Ballot, Edit, Op, Output, Request};
+use sixfold_fs::ops::{Edit, Op, Output, Request};
 use sixfold_fs::{Error, LogError};
 use sixfold_log::StateMachine;
 use sixfold_protocol::message::{Forwarded, InodeRequest};
@@ -62,7 +62,7 @@ impl Votes {
         };
         match answer {
             Forwarded::Done { result, .. } => match InodeState::decode_answer(result) {
-                Ok(Ok(Output::Ballot(Ballot::Voted)) | Err(Error::Log(LogError::Unknown { .. }))) => {}
+                Ok(Ok(Output::Done(())) | Err(Error::Log(LogError::Unknown { .. }))) => {}
                 _ => vote.tries.clear(),
             },
             Forwarded::Late { in_doubt: false, .. }
@@ -116,13 +116,9 @@ mod tests {
             take_lock: false,
             seen: None,
         };
-        assert!(
-            counts(1, done(Ok(Output::Ballot(Ballot::Voted))))
-                && counts(1, Forwarded::Declined { in_doubt: true })
-        );
+        assert!(counts(1, done(Ok(Output::Done(())))) && counts(1, Forwarded::Declined { in_doubt: true }));
         assert!(!counts(0, Forwarded::Declined { in_doubt: true }));
         assert!(!counts(2, done(Err(Error::Conflict(sixfold_fs::Conflict::Outdated)))));
-        assert!(!counts(2, done(Ok(Output::Ballot(Ballot::Queued(None))))));
         assert!(!counts(1, Forwarded::Late { in_doubt: false, has_moved: false }));
         assert!(counts(2, Forwarded::Late { in_doubt: false, has_moved: false }));
     }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use sixfold_fs::inode::{Attrs, Decider, Intent, Kind, Role};
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::ops::{
-    Ballot, Birth, CollectOrphan, Conditions, Decide, Edit, Forget, HasVoted, HoldName, LockTerm, Prune,
-    SetName, Turn, Vote,
+    Birth, CollectOrphan, Conditions, Decide, Edit, Forget, HasVoted, HoldName, LockTerm, Prune, SetName,
+    Unlink, Vote,
 };
 use sixfold_fs::{Client, Conflict, Error, InodeState, Locking, Rename, Result};
 use sixfold_protocol::query::{Answer, Query};
@@ -110,20 +110,19 @@ fn ask_and_then_give_birth(under_own_lock: bool) {
     assert_eq!(ballot, Err(Error::Conflict(Conflict::Aborted)));
 }
 
-/// Rule 7.
+/// Rule 7. The attempt has guessed that the file is its victim, and its driver has died before it could take that back.
 #[test]
-fn an_unlink_that_has_queued_takes_no_link_from_the_file_that_it_first_thought_of() {
+fn a_record_commits_no_intent_on_an_inode_that_it_does_not_name() {
     let mut world = world();
-    world
-        .call(0, async |client, _| client.rename(ROOT, NAME, ROOT, "kept".into(), Rename::Replace).await)
-        .0
-        .unwrap();
-    world.create(NAME);
-    assert!(has_name(&mut world));
-    let unlink = begin(&mut world, async |client, _| client.unlink(ROOT, NAME).await);
-    world.lost_requests = Some(world.file);
-    assert_eq!(finish(&mut world, unlink), Ok(()));
-    assert_eq!(world.clients[1].stats().transactions_queued, 1);
+    let stamp =
+        world.call(0, async |client, _| client.entry(ROOT, &NAME).await).0.unwrap().map(|it| it.stamp);
+    let guess = intent(&world.clients[1], &[(ROOT, Role::Directory)], Unlink { stamp, dir: Some(ROOT) });
+    let edits = vec![SetName { name: "other".into(), from: None, to: None }.into()];
+    let decision = Vote { decides: Some(vec![InodeId(77)]), ..Vote::new(Intent { edits, ..guess.clone() }) };
+    let votes = async move |client: Client, file| {
+        client.apply(file, Vote::new(guess)).await.and(client.apply(ROOT, decision).await)
+    };
+    world.call(1, votes).0.unwrap();
     assert_eq!(links(&mut world), 1);
     assert_eq!(world.clients[0].stats().transactions_aborted, 1);
 }
@@ -147,33 +146,30 @@ fn a_link_drops_its_intent_before_it_waits_for_the_lowest_rank() {
     assert_eq!(finish(&mut world, link), Ok(()));
 }
 
-/// Rule 9. Client 0 acts as an exchange of the replace's two names would.
+/// Rules 8 and 9. Client 0 acts as an exchange of the replace's two names would.
 #[test]
-fn a_queued_replace_gives_way_to_an_intent_on_its_target() {
+fn a_replace_that_has_its_place_gives_way_to_an_intent_on_its_target() {
     let mut world = world();
     let dir = world.create_kind(ROOT, "dir".into(), Kind::Directory);
     world.create_kind(dir, NAME, Kind::File);
-    world.call(1, async move |client, _| client.lookup(dir, NAME).await).0.unwrap();
-    world.call(0, async |client, _| client.unlink(ROOT, NAME).await).0.unwrap();
-    world.create(NAME);
+    world
+        .call(1, async move |client, _| client.lookup(dir, NAME).await.and(client.lookup(ROOT, NAME).await))
+        .0
+        .unwrap();
     let [moved, victim] = [dir, ROOT]
         .map(|dir| world.call(0, async move |client, _| client.entry(dir, &NAME).await).0.unwrap().unwrap());
-    assert!(has_name(&mut world));
 
+    hold(&mut world, ROOT, NAME, Some(victim), u64::MAX / 2);
     let replace =
         begin(&mut world, async move |client, _| client.rename(dir, NAME, ROOT, NAME, Rename::Replace).await);
-    assert!((0..50).any(|_| {
-        world.round();
-        world.clients[1].stats().transactions_queued == 1
-    }));
-    hold(&mut world, ROOT, NAME, Some(victim), u64::MAX / 2);
+    (0..5).for_each(|_| drop(world.round()));
     let rounds = hold(&mut world, dir, NAME, Some(moved), u64::MAX / 2);
     assert!(rounds < 20, "each has waited for the other, for {rounds} rounds");
     assert_eq!(finish(&mut world, replace), Ok(()));
 }
 
 /// Has client 0 lay a hold that outranks every call, and never drop it.
-fn abandon_hold(world: &mut Lockstep, name: Bytes) -> Result<Ballot> {
+fn abandon_hold(world: &mut Lockstep, name: Bytes) -> Result<()> {
     let vote = Vote::new(Intent { rank: u64::MAX / 2, ..intent(&world.clients[0], &[], HoldName(name)) });
     world.call(0, async move |client, _| client.apply(ROOT, vote).await).0
 }
@@ -199,9 +195,10 @@ fn a_directory_takes_only_so_many_holds() {
     assert_eq!(refusal, Some(Error::Conflict(Conflict::Busy)));
 }
 
-/// Has an unlink commit, and its file deleted, before its client hears the file's vote.
+/// Has an unlink that its client drives commit, and its file deleted, before its client hears the file's vote.
 fn lose_the_victims_answer(world: &mut Lockstep) -> Receiver<Result<()>> {
     world.lost_answers = Some(world.file);
+    world.clients[1].advise_lock(ROOT);
     let unlink = begin(world, async |client, _| client.unlink(ROOT, NAME).await);
     assert!(!has_name(world));
     delete_file(world);
@@ -240,25 +237,10 @@ fn an_unlink_whose_record_has_gone_too_does_not_say_that_the_name_was_missing() 
 fn an_unlink_that_was_aborted_takes_no_credit_for_the_next() {
     let mut world = world();
     world.lost_requests = Some(world.file);
+    world.clients[1].advise_lock(ROOT);
     let unlink = begin(&mut world, async |client, _| client.unlink(ROOT, NAME).await);
     assert_eq!(world.call(0, async |client, _| client.unlink(ROOT, NAME).await).0, Ok(()));
     delete_file(&mut world);
     world.lost_requests = None;
     assert_eq!(finish(&mut world, unlink), Err(Error::NotFound));
-}
-
-/// A vote that takes its turn is let past the limit on intents, because it removes one.
-#[test]
-fn a_vote_that_takes_its_turn_cannot_lay_an_intent() {
-    let mut world = world();
-    let to = Some(DirEntry::new(InodeId(77), Kind::File));
-    let mut intent =
-        intent(&world.clients[1], &[(InodeId(78), Role::Directory)], SetName { name: NAME, from: None, to });
-    let mut vote = |intent: &Intent, turn| {
-        let vote = Vote { turn, ..Vote::new(intent.clone()) };
-        world.call(1, async move |client, _| client.apply(ROOT, vote).await).0
-    };
-    let Ok(Ballot::Queued(from)) = vote(&intent, Turn::Join) else { panic!("the name is taken") };
-    intent.edits = vec![SetName { name: NAME, from, to }.into()];
-    assert_eq!(vote(&intent, Turn::Take), Err(Error::Invalid));
 }

@@ -36,7 +36,7 @@ use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
 use crate::ops::{ContestPageLease, Op, Operation, Output, Pass, Request, Stat};
 use crate::retries::Retries;
-use crate::transaction::{self, Coordinator, FarVotes};
+use crate::transaction::{self, Coordinator, Errand, FarVotes};
 use crate::{Conflict, Error, InodeState, Result, Stats};
 
 /// A client of one volume. Clones share its locks and its cache.
@@ -58,6 +58,8 @@ pub struct Client {
     debts: Debts,
     wants_receipts: bool,
     far_votes: Option<Arc<FarVotes>>,
+    /// The errand whose steps the calls are.
+    errand: Option<Arc<Errand>>,
     shared: Arc<Shared>,
 }
 
@@ -90,6 +92,7 @@ impl Client {
             debts: Debts::new(),
             wants_receipts: false,
             far_votes: None,
+            errand: None,
             shared,
         }
     }
@@ -107,6 +110,7 @@ impl Client {
             debts: self.debts.clone(),
             wants_receipts: self.wants_receipts,
             far_votes: self.far_votes.clone(),
+            errand: self.errand.clone(),
             shared: self.shared.clone(),
         }
     }
@@ -145,6 +149,19 @@ impl Client {
     /// The same client, whose calls start only while these votes are known not to have been lost.
     pub(crate) fn after(self, votes: FarVotes) -> Self {
         Self { far_votes: Some(Arc::new(votes)), ..self }
+    }
+
+    /// The same client, whose calls are the steps of an errand. Its mount has been admitted for them all.
+    pub(crate) fn on(self, errand: Arc<Errand>) -> Self {
+        Self { errand: Some(errand), is_admitted: true, ..self }
+    }
+
+    pub(crate) fn errand(&self) -> Option<&Errand> {
+        self.errand.as_deref()
+    }
+
+    pub(crate) fn identity(&self) -> &Identity {
+        &self.identity
     }
 
     /// Until when a call may start, as far as the votes before it go.
@@ -281,7 +298,16 @@ impl Client {
         }
         request.debts.extend(self.debts.iter().filter(|(set, _)| *set != inode.set()));
         request.wants_receipt = self.wants_receipts;
+        request.author = self.errand().filter(|errand| errand.dir != inode).map(|errand| errand.mount);
         request.validate(inode, Sender::new(self.role(), self.id()))?;
+        match self.errand() {
+            // The home has rights there that its mount lacks.
+            Some(_) if inode.is_counter() => return Err(Error::NotPermitted),
+            Some(errand) if request.answer.is_some() => {
+                return errand.decide(request, self.confirm_far_votes().await?).await;
+            }
+            _ => {}
+        }
         let properties = request.op.properties();
         let _admissions = match properties.needs_admission() && !self.is_admitted {
             true => self.admit(&[inode], properties.mode()).await?,

@@ -90,6 +90,8 @@ pub enum Conflict {
     PageLease,
     /// This write may have run, but the inode no longer has its reply.
     Forgotten(OpId),
+    /// The driver has given the call up, for the other of its mount and its home to go on.
+    HandedBack,
     /// A truncation's turn is in the way.
     Turn(crate::ops::TurnId),
     /// The change would shrink a file that other mounts [may have open](sixfold_log::Object::company).

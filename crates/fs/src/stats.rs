@@ -8,7 +8,7 @@ sixfold_log::counts! {
     waits_for_room,
     /// Attempts at transactions that met a conflict, and were made again.
     transactions_retried,
-    /// Replaces and unlinks that queued for their name.
+    /// Replaces and unlinks that took a place behind another.
     transactions_queued,
     /// Other clients' transactions that this one aborted.
     transactions_aborted,

@@ -1,15 +1,17 @@
 //! Atomic changes to several inodes, on any sets. docs/design/transactions.md has the protocol and its rules.
 //!
-//! A call describes its change as a [`Transaction`], and [`run`] makes one [`attempt`] after another. If the client
-//! dies, whoever meets one of its intents [finishes](abandoned) the attempt.
+//! A call describes its change as a [`Transaction`], and its driver makes one [`attempt`] after another. That is the
+//! call's own client, or a home to which it has sent an [`errand`]. If the driver dies, whoever meets one of its intents [finishes](abandoned) the attempt.
 
 mod abandoned;
 mod ancestry;
 mod attempt;
 mod change;
+mod errand;
 mod far_votes;
 mod hints;
 mod holds;
+mod lines;
 mod outage;
 mod pause;
 
@@ -27,18 +29,24 @@ pub use self::abandoned::{conclude, resolve_abandoned_if};
 pub use self::ancestry::DEPTH_MAX;
 use self::attempt::Attempt;
 pub use self::change::Change;
+pub(crate) use self::errand::Errand;
 pub(crate) use self::far_votes::FarVotes;
 use self::hints::Hints;
 use self::holds::Holds;
+use self::lines::Lines;
 use self::outage::LastRefusal;
 pub(crate) use self::pause::Pause;
 use crate::item::{DirEntry, Name};
-use crate::ops::{AwaitResolved, Edit, Heritage, SetName};
+use crate::ops::{AwaitResolved, Edit, Heritage, RunErrand, SetName};
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
 /// A call holds its names once a directory has found it outdated, or once so many attempts have failed in other ways.
 const HOLD_AFTER: u32 = 3;
+/// An errand has its name to itself once it has lost so many places (rule 10).
+const PLACES_MAX: u32 = 3;
+/// A client drives a call to its end once so many errands, and spells of its own, have come to nothing.
+const HANDOVERS_MAX: u32 = 4;
 /// The low bits of a rank are random. They order the calls that began within the same millisecond.
 const TIE_BREAK_BITS: u32 = 18;
 
@@ -51,8 +59,9 @@ type FarRecord = (OpId, Vec<SetId>);
 #[derive(Default)]
 pub(crate) struct Coordinator {
     pub(crate) hints: Hints,
-    /// The numbers of the vote slots whose records may still be asked for.
-    vote_slots: Mutex<BTreeSet<u32>>,
+    /// How many vote slots it has used, and those whose records can no longer be asked for.
+    vote_slots: Mutex<(u32, BTreeSet<u32>)>,
+    lines: Lines,
     /// By directory and vote slot, the transaction whose record is there, and the other sets that it names. The oldest come first.
     far_records: Mutex<LinkedHashMap<(InodeId, u32), FarRecord>>,
     /// The attempts that are still collecting votes.
@@ -71,7 +80,7 @@ pub(crate) struct Transaction {
     pub(crate) arrival: Option<Edit>,
     /// For a create, what the directory has handed down.
     pub(crate) heritage: Option<Heritage>,
-    /// Whether any file will do as the victim, so that the transaction can queue for its name.
+    /// Whether any file will do as the victim, so that an errand can take a place in the line for its name.
     pub(crate) takes_any_victim: bool,
     /// The entry that goes is known to be stale, so what it leads to has no part.
     pub(crate) spares_victim: bool,
@@ -118,19 +127,59 @@ struct Lessons {
     has_been_slow: bool,
     /// See [`Intent::patience_ms`](crate::inode::Intent::patience_ms).
     patience: Duration,
+    /// For an errand, the name at which its attempts take turns, and whether they may share it.
+    turns_at: Option<(Place, bool)>,
 }
 
-/// Makes the change of a `target` that `describe` gives, which rests on what the `names` lead to.
+/// When a driver gives a call up with a conflict, for another to go on.
+#[derive(Clone, Copy, PartialEq)]
+enum Stamina {
+    /// After its first attempt.
+    Once,
+    /// When it has lost a race in a directory that it does not lead.
+    UntilCrowded,
+    Endless,
+}
+
+/// Makes the change of a `target` that `describe` gives, which rests on what the `names` lead to. `describe` is told whether
+/// this client is the driver.
 pub(crate) async fn make<F: Future<Output = Result<Change>>>(
     client: &Client,
     target: &Place,
     names: &[Place],
-    describe: impl Fn() -> F,
+    describe: impl Fn(bool) -> F,
 ) -> Result<()> {
-    run(client, target.0, names, async |entries| describe().await?.plan(client, target, entries).await).await
+    let (dir, rank) = (target.0, rank_of_new_call(client));
+    let dirs = Vec::from_iter(names.iter().map(|(dir, _)| *dir).chain([dir]));
+    let plan = async |entries| describe(true).await?.plan(client, target, entries).await;
+    let (mut is_driver, mut handovers) = (dirs.iter().any(|dir| client.would_lead(*dir)), 0);
+    loop {
+        let outcome = match errand::may_send(client, &dirs).filter(|_| handovers < HANDOVERS_MAX) {
+            Some(locked) if !is_driver => {
+                let (name, change) = (target.1.clone(), describe(false).await?);
+                let order = RunErrand { name, change, rank, hints: Vec::new(), locked };
+                let outcome = errand::send(client, dir, names, order).await;
+                client.coordinator().last_refusal.note(&outcome, client.now());
+                outcome
+            }
+            locked => {
+                let stamina = if locked.is_some() { Stamina::UntilCrowded } else { Stamina::Endless };
+                Box::pin(drive(client, dir, names, &plan, rank, stamina)).await
+            }
+        };
+        is_driver = match outcome {
+            Err(Error::Conflict(Conflict::HandedBack)) => !is_driver,
+            Err(Error::Conflict(conflict)) if conflict != Conflict::Outdated || !names.is_empty() => {
+                client.count(|stats| stats.transactions_retried += 1);
+                client.is_ours(dir)
+            }
+            outcome => return outcome,
+        };
+        handovers += 1;
+    }
 }
 
-/// Makes the change that `plan` gives, whose target is in `dir`. `plan` is told what the `names` lead to, and is asked again
+/// Drives the change that `plan` gives, whose target is in `dir`. `plan` is told what the `names` lead to, and is asked again
 /// before each attempt.
 ///
 /// A change that has no `names` fails with [`Conflict::Outdated`] if a name is not as it expects.
@@ -140,47 +189,57 @@ pub(crate) async fn run<F: Future<Output = Result<Transaction>>>(
     names: &[Place],
     plan: impl Fn(Vec<Option<DirEntry>>) -> F,
 ) -> Result<()> {
+    drive(client, dir, names, plan, rank_of_new_call(client), Stamina::Endless).await
+}
+
+async fn drive<F: Future<Output = Result<Transaction>>>(
+    client: &Client,
+    dir: InodeId,
+    names: &[Place],
+    plan: impl Fn(Vec<Option<DirEntry>>) -> F,
+    rank: u64,
+    stamina: Stamina,
+) -> Result<()> {
     // A change without `names` makes calls of its own to plan, so only its attempts are admitted as wholes.
     let (client, _admissions) =
         &client.admit_steps(&Vec::from_iter(names.iter().map(|(dir, _)| *dir))).await?;
-    let mut holds = Holds::default();
-    let last_refusal = &client.coordinator().last_refusal;
-    let outcome = match last_refusal.repeat(client, dir.set()).await {
-        Ok(()) => attempt_until_done(client, dir, names, plan, &mut holds).await,
-        Err(error) => Err(error),
-    };
+    let Coordinator { hints, last_refusal, .. } = client.coordinator();
+    let mut outcome = last_refusal.repeat(client, dir.set()).await;
+    if outcome.is_ok() {
+        let (hints, lessons) = (hints.take(client, names), Lessons { rank, ..Lessons::default() });
+        outcome = attempt_until_done(client, dir, (names, hints), plan, lessons, stamina).await;
+    }
     last_refusal.note(&outcome, client.now());
-    holds.end(client);
     outcome
 }
 
 async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     client: &Client,
     dir: InodeId,
-    names: &[Place],
+    (names, hints): (&[Place], Option<Vec<Option<DirEntry>>>),
     plan: impl Fn(Vec<Option<DirEntry>>) -> F,
-    holds: &mut Holds,
+    mut lessons: Lessons,
+    stamina: Stamina,
 ) -> Result<()> {
     let look_up = || try_join_all(names.iter().map(|(dir, name)| client.entry(*dir, name)));
-    let hints = client.coordinator().hints.take(client, names);
+    let (mut holds, mut turn) = (Holds::new(client), lessons.await_turn(client).await?);
     let mut are_hints = hints.is_some() && !names.is_empty();
     let mut entries = if let Some(hints) = hints { hints } else { look_up().await? };
-    let mut lessons = Lessons { rank: rank_of_new_call(client), ..Lessons::default() };
     let (mut retries, mut places) = (Retries::default(), names.to_vec());
-    let (mut must_rehearse, mut may_queue) = (false, false);
+    let mut must_rehearse = false;
     loop {
         let (mut is_planned, is_rehearsal) = (false, std::mem::take(&mut must_rehearse));
         let began = client.now();
         let attempt = async {
             let transaction = plan(entries.clone()).await?;
-            (is_planned, places, may_queue) = (true, transaction.places(), transaction.takes_any_victim);
+            (is_planned, places) = (true, transaction.places());
             let (client, _admissions) = &client.admit_steps(&[transaction.target.0]).await?;
-            let attempt = Attempt::new(client, transaction, &lessons);
+            let attempt = Attempt::new(client, transaction, &lessons, turn.as_ref());
             let outcome = if is_rehearsal { Err(attempt.rehearse().await) } else { attempt.run().await };
             outcome.map_err(Error::not_found_if_gone)
         };
         let (conflict, refusal) = match attempt.await {
-            Ok(()) => return Ok(()),
+            outcome @ (Ok(()) | Err(Error::Conflict(Conflict::HandedBack))) => return outcome,
             Err(Error::Conflict(conflict)) if conflict != Conflict::Outdated || !names.is_empty() => {
                 client.count(|stats| stats.transactions_retried += 1);
                 (conflict, None)
@@ -194,17 +253,23 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
         if matches!(conflict, Conflict::Aborted | Conflict::BelowAbortWatermark { .. }) {
             lessons.note_abort_after(client.now() - began);
         }
+        let has_shared = turn.take().is_some_and(|turn| turn.is_shared());
         retries.next(client, dir).await?;
         let was_outdated =
             conflict == Conflict::Outdated && matches!(refusal, None | Some(Error::StaleName(_)));
         let was_outranked = matches!(conflict, Conflict::Outranked { .. });
+        if stamina == Stamina::UntilCrowded && (was_outdated || was_outranked) && !client.is_ours(dir) {
+            return Err(Error::Conflict(Conflict::HandedBack));
+        }
         lessons.learn(client, conflict).await?;
-        // A call that goes on losing lays its holds anew, since somebody may have taken them for abandoned. But those that merely
-        // wait to join a queue must not hold each other up, or they would never commit together again.
-        if was_outdated || lessons.losses.is_multiple_of(HOLD_AFTER) && !(was_outranked && may_queue) {
-            holds
-                .lay(client, unless_planted!(&places, "transaction-12-hold-no-name", &[]), lessons.rank)
-                .await?;
+        if stamina == Stamina::Once {
+            return Err(refusal.unwrap_or(Error::Conflict(Conflict::Aborted)));
+        }
+        turn = lessons.await_turn(client).await?;
+        // A call that goes on losing lays its holds anew, since somebody may have taken them for abandoned. But those that
+        // share a line must not hold each other up, or they would never commit together again.
+        if !has_shared && (was_outdated || lessons.losses.is_multiple_of(HOLD_AFTER)) {
+            holds.lay(unless_planted!(&places, "transaction-12-hold-no-name", &[]), lessons.rank).await?;
         }
         let before = std::mem::replace(&mut entries, look_up().await?);
         if was_outranked || before != entries {
@@ -228,6 +293,15 @@ fn rank_of_new_call(client: &Client) -> u64 {
 }
 
 impl Lessons {
+    /// Waits until an errand's next attempt may run. No other call takes turns.
+    async fn await_turn<'a>(&self, client: &'a Client) -> Result<Option<lines::Turn<'a>>> {
+        let Some(((target, shares), errand)) = self.turns_at.as_ref().zip(client.errand()) else {
+            return Ok(None);
+        };
+        let turn = client.coordinator().lines.await_turn(target, *shares && self.losses < PLACES_MAX).await;
+        errand.check_time(client.now()).map(|()| Some(turn))
+    }
+
     /// One slow attempt may be bad luck. After a second, the call would never commit within the usual time.
     fn note_abort_after(&mut self, time: Duration) {
         if time >= INTENT_PATIENCE.least() && std::mem::replace(&mut self.has_been_slow, true) {

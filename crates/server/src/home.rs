@@ -161,7 +161,7 @@ impl Home {
         }
         self.forward_bytes.add(credential, weight);
         self.unanswered.entry((link, forward.serial)).or_default().push((inode, credential, weight));
-        self.client.execute(link, inode, forward, request);
+        self.client.serve(link, inode, forward, request);
     }
 
     fn renew(&self, link: LinkId, from: Instant) {

@@ -9,8 +9,9 @@ use sixfold_fs::identity::{Identity, Privileges};
 use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::ops::{
-    Allocate, Edit, FreeFileLock, Op, SetAttrs, SetName, SetXattr, TakeFileLock, Vote, Write,
+    Allocate, Edit, FreeFileLock, Op, RunErrand, SetAttrs, SetName, SetXattr, TakeFileLock, Vote, Write,
 };
+use sixfold_fs::transaction::Change;
 use sixfold_fs::{Client, Error, LogError, NewInode, Rename, Result};
 use sixfold_protocol::InodeId;
 
@@ -250,6 +251,7 @@ impl Call {
             (Self::SetXattr(_, ink), Op::SetXattr(SetXattr { value: Some(value), .. })) => {
                 value == ink.as_slice()
             }
+            (call, Op::RunErrand(errand)) => call.is_asked_for_by(inode, errand),
             (Self::Create(at, ..) | Self::Link(_, at) | Self::Unlink(at) | Self::Rmdir(at), _) => {
                 commits(&[at])
             }
@@ -257,6 +259,23 @@ impl Call {
             _ => false,
         };
         fits && self.handles().iter().any(|handle| handle.inode == inode)
+    }
+
+    /// Whether an errand that is sent to `dir` asks for this very change.
+    fn is_asked_for_by(&self, dir: InodeId, RunErrand { name, change, .. }: &RunErrand) -> bool {
+        let is = |at: &Place, dir, name: &Bytes| at.dir.inode == dir && at.name() == *name;
+        match (self, change) {
+            (Self::Create(at, tag, _), Change::Create { birth, .. }) => {
+                is(at, dir, name) && birth.attrs.uid == *tag
+            }
+            (Self::Link(file, at), Change::Link(entry)) => is(at, dir, name) && entry.inode == file.inode,
+            (Self::Unlink(at), Change::Remove { is_directory: false, .. })
+            | (Self::Rmdir(at), Change::Remove { is_directory: true, .. }) => is(at, dir, name),
+            (Self::Rename(from, to, how), Change::Rename { source, how: asked, .. }) => {
+                is(from, source.0, &source.1) && is(to, dir, name) && how == asked
+            }
+            _ => false,
+        }
     }
 
     /// Whether the votes of a transaction's two deciders make this very change.

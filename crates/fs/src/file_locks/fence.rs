@@ -457,6 +457,12 @@ impl Client {
 }
 
 impl FileLocks {
+    /// The inodes on which this client may have locks, unless there are more than so many.
+    pub(crate) fn inodes(&self, count_max: usize) -> Option<Vec<InodeId>> {
+        let states = self.states.lock();
+        (states.len() <= count_max).then(|| BTreeSet::from_iter(states.keys().copied()).into_iter().collect())
+    }
+
     /// Whether a change that begins now may be one that a program makes under a lock.
     pub(crate) fn may_be_relied_on(&self) -> bool {
         !self.states.lock().is_empty()

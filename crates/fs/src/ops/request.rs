@@ -14,14 +14,16 @@ use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::INTENT_PATIENCE;
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure, sets};
-use sixfold_protocol::{InodeId, Instant, OpId, WallTime, unless_planted, wire};
+use sixfold_protocol::{ClientId, InodeId, Instant, OpId, WallTime, unless_planted, wire};
 
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
 use super::lulls::note_try;
 use super::pages::wait_for_pages;
 use super::turns::{Pass, check_pass, enter, wait_for_refill};
-use super::{Edit, Op, OpForm, Operation, Output, Resolve, Stat, StatPermissions, StatToRead, Step, View};
+use super::{
+    Edit, Made, Op, OpForm, Operation, Output, Resolve, Stat, StatPermissions, StatToRead, Step, View,
+};
 use crate::identity::Identity;
 use crate::inode::{InodeState, Intent, Kind};
 use crate::item::{DirEntry, Family, entry_key};
@@ -56,6 +58,11 @@ pub struct Request {
     pub wants_receipt: bool,
     /// It rests on other sets, and was sent before this one was admitted. Those may have been cleared by the time it runs.
     pub is_early: bool,
+    /// It is a step of this mount's errand.
+    pub author: Option<ClientId>,
+    /// It is the anchor's vote in an errand, and gives this if it succeeds.
+    #[serde(skip)]
+    pub(crate) answer: Option<Box<Made>>,
     /// It is a change that a [fenced](crate::Client::fenced) client must not make once it has lost a lock on any other file.
     #[serde(skip)]
     pub(crate) is_guarded: bool,
@@ -76,9 +83,9 @@ sixfold_format::forms! {
         3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool,
         5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>,
         6 debts: sixfold_format::Sparse<sixfold_format::Set<(wire::forms::SetId, wire::forms::OpId)>>,
-        21 pass: Option<forms::Pass>, 170 wants_receipt: sixfold_format::Sparse<bool>,
+        7 author: Option<wire::forms::ClientId>, 21 pass: Option<forms::Pass>, 170 wants_receipt: sixfold_format::Sparse<bool>,
         171 is_early: sixfold_format::Sparse<bool>;
-        without is_guarded, earlier, extra_waits, held_up_at
+        without answer, is_guarded, earlier, extra_waits, held_up_at
     }
 }
 sixfold_protocol::encoded!(Request => RequestForm);
@@ -98,6 +105,8 @@ impl Request {
             debts: Debts::new(),
             wants_receipt: false,
             is_early: false,
+            author: None,
+            answer: None,
             is_guarded: false,
             earlier: None,
             extra_waits: 0,
@@ -127,6 +136,8 @@ impl Request {
             debts,
             wants_receipt,
             is_early: _,
+            author,
+            answer: _,
             is_guarded: _,
             earlier: _,
             extra_waits: _,
@@ -159,7 +170,11 @@ impl Request {
         lock_tokens.iter().try_for_each(|token| validate::own_lock(sender, token))?;
         sets(dependencies.keys().chain(debts.iter().map(|(set, _)| set)))?;
         count("the number of debts", debts.len(), PARTS_MAX * usize::from(LANES))?;
-        debts.iter().try_for_each(|(_, debt)| sender.is("a receipt", debt.client))?;
+        if author.is_some() {
+            sender.needs(Role::Admin)?;
+        }
+        let mut own_debts = debts.iter().filter(|(_, debt)| Some(debt.client) != *author);
+        own_debts.try_for_each(|(_, debt)| sender.is("a receipt", debt.client))?;
         validate::identity(identity)?;
         op.validate(sender)
     }
@@ -207,7 +222,7 @@ impl Request {
         if let (Some(phase), Output::Attrs(attrs)) = (next_phase, &mut output) {
             attrs.turn = enter(object, phase);
         }
-        Ok(output)
+        Ok(self.answer.as_deref().cloned().map_or(output, Output::Made))
     }
 
     /// Resolves intents in a copy of the inode, and reads that copy.
@@ -231,7 +246,8 @@ impl Request {
         let since = object.with_notes(|state| state.note_in_the_way(intent.tx, now));
         let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).chain([object.id().set()]);
         let may_wait = !self.may_pass_intents() || sets().all(|set| object.is_writable(set));
-        may_wait && !sets().all(|set| object.is_overdue(INTENT_PATIENCE, set, since))
+        let is_lost = intent.host.is_some_and(|(server, boot)| object.has_lost(server, boot));
+        may_wait && !is_lost && !sets().all(|set| object.is_overdue(INTENT_PATIENCE, set, since))
     }
 }
 
@@ -303,7 +319,7 @@ impl StateMachine for InodeState {
     }
 
     fn properties(request: &Request) -> Properties {
-        let properties = request.op.properties();
+        let properties = Properties { author: request.author, ..request.op.properties() };
         if request.wants_receipt {
             Properties { caches_reply: true, waits_for_room: true, ..properties }
         } else {
@@ -380,8 +396,6 @@ impl StateMachine for InodeState {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_protocol::ClientId;
-
     use super::*;
     use crate::inode::{Attrs, Kind, Life};
     use crate::ops::{Link, Stat};

@@ -158,7 +158,9 @@ impl Operation for Prune {
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         let expired = ExpiredReplies::find(inode, self.before, self.keep)?;
-        clear_vote_slots(inode, |client| !expired.spares(client))?;
+        // A home has no replies here, since it votes in the names of its mounts.
+        let own = inode.caller();
+        clear_vote_slots(inode, |client| !expired.spares(client) && (client != own || self.keep == 0))?;
         expired.prune(inode);
         Ok(())
     }

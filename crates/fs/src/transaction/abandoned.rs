@@ -113,6 +113,9 @@ async fn call_for_mend(client: &Client, inode: InodeId, intent: &Intent) -> Resu
 /// Whether an intent is still there after the time that its client and its deciders' sets need. Whoever has waited for it
 /// so far has gone by the latency of the inode's own set, and may know no other.
 async fn outlasts_slow_parties(client: &Client, inode: InodeId, intent: &Intent) -> Result<bool> {
+    if intent.host.is_some_and(|(server, boot)| client.has_lost(server, boot)) {
+        return Ok(true);
+    }
     let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).filter(|set| *set != inode.set());
     join_all(sets().map(|set| client.measure(set))).await;
     let (began, waited) = (client.now(), client.allow(INTENT_PATIENCE, inode.set()));
@@ -159,8 +162,17 @@ async fn carry_out_now(client: &Client, tx: OpId, inodes: &[InodeId]) -> Result<
     join_all(Vec::from_iter(resolves)).await.into_iter().try_for_each(|resolved| resolved.map(drop))
 }
 
-/// The same for a transaction's own client. A directory gives it a receipt, to leave with the vote that replaces the record.
-pub(super) async fn carry_out_for_receipts(client: &Client, tx: OpId, inodes: &[InodeId]) -> Result<()> {
+/// The same for the driver of a transaction that `dir` has decided. It cannot say that the call is over unless this succeeds.
+pub(super) async fn show(client: &Client, dir: InodeId, tx: OpId, inodes: &[InodeId]) -> Result<()> {
+    carry_out_for_receipts(client, tx, inodes).await.map_err(|_| {
+        let sets = BTreeSet::from_iter(inodes.iter().map(|inode| inode.set()));
+        LogError::Unknown { inode: dir, down: sets.into_iter().flat_map(|set| client.down(set)).collect() }
+            .into()
+    })
+}
+
+/// A directory gives the driver a receipt, to leave with the vote that replaces the record.
+async fn carry_out_for_receipts(client: &Client, tx: OpId, inodes: &[InodeId]) -> Result<()> {
     let (dirs, files): (Vec<_>, Vec<_>) = inodes.iter().partition(|inode| inode.is_directory());
     let resolve = ResolveNow(Resolve { tx, committed: true });
     let resolves = dirs.into_iter().map(|dir| apply_for_receipt(client, dir, resolve.clone()));

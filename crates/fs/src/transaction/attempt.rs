@@ -8,19 +8,20 @@ use futures::future::{OptionFuture, RemoteHandle, join, join_all, pending, selec
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
 
-use super::abandoned::{carry_out_for_receipts, far_decider, resolve, resolve_after_outage};
+use super::abandoned::{far_decider, resolve, resolve_after_outage, show};
+use super::lines::{Spot, Turn};
 use super::{FarVotes, Lessons, Transaction, ancestry};
-use crate::inode::{Decider, Intent, Role};
+use crate::inode::{Decider, Intent, Kind, Role};
 use crate::item::DirEntry;
 use crate::ops::{
-    Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Move, Outcome, RecallLeases, Resolve,
-    ResolveNow, SetName, Touch, Unlink, Vote,
+    Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Made, Move, Outcome, Peek, RecallLeases,
+    Resolve, ResolveNow, SetName, Touch, Unlink, Vote,
 };
 use crate::pointer::Pointer;
 use crate::{Client, Conflict, Error, Locking, LogError, Result, placement};
 
 /// A link never waits once its file has voted. So any victim's vote may wait for a link, even if its transaction has
-/// meanwhile been queued. The same goes for a step of a mend.
+/// a place in a line. The same goes for a step of a mend.
 const LINK_RANK: u64 = 0;
 
 /// The sets exchange their own words every second, which covers all but the latest records.
@@ -40,15 +41,24 @@ pub(super) struct Attempt<'a> {
     deciders: Vec<Decider>,
     /// The lock term of a new inode that decides.
     term: Option<TermId>,
+    /// An errand's turn, if it may take a place, and then that place.
+    turn: Option<&'a Turn<'a>>,
+    spot: Option<Spot<'a>>,
     /// The inodes that may have an intent.
     laid: BTreeSet<InodeId>,
     /// A birth that this attempt has stopped waiting for.
     slow_birth: Option<RemoteHandle<Result<()>>>,
     began_at: Instant,
+    has_committed: bool,
 }
 
 impl<'a> Attempt<'a> {
-    pub(super) fn new(client: &'a Client, transaction: Transaction, lessons: &'a Lessons) -> Self {
+    pub(super) fn new(
+        client: &'a Client,
+        transaction: Transaction,
+        lessons: &'a Lessons,
+        turn: Option<&'a Turn<'a>>,
+    ) -> Self {
         let tx = client.new_id();
         let rank = if matches!(transaction.arrival, Some(Edit::Link(_) | Edit::Repoint(_))) {
             unless_planted!(LINK_RANK, "transaction-08-rank-a-link-like-any-call", lessons.rank)
@@ -56,8 +66,9 @@ impl<'a> Attempt<'a> {
             lessons.rank
         };
         client.coordinator().under_way.lock().insert(tx);
-        let vote_slots = &mut *client.coordinator().vote_slots.lock();
-        let slot = (0..u32::MAX).take_while(|number| !vote_slots.insert(*number)).count() as u32;
+        let (used, free) = &mut *client.coordinator().vote_slots.lock();
+        let slot = free.pop_first().unwrap_or_else(|| std::mem::replace(used, *used + 1));
+        let turn = turn.filter(|turn| turn.is_shared() && transaction.takes_any_victim);
         let (parts, deciders, laid) = Default::default();
         Self {
             client,
@@ -69,15 +80,22 @@ impl<'a> Attempt<'a> {
             parts,
             deciders,
             term: None,
+            turn,
+            spot: None,
             laid,
             slow_birth: None,
             began_at: client.now(),
+            has_committed: false,
         }
     }
 
     pub(super) async fn run(mut self) -> Result<()> {
         self.find_parts();
         let outcome = self.collect_votes().await;
+        self.has_committed = outcome.is_ok();
+        if let Some(mut spot) = self.spot.take() {
+            spot.has_committed = self.has_committed;
+        }
         self.client.coordinator().under_way.lock().remove(&self.tx);
         let is_in_doubt = unless_planted!(
             outcome.as_ref().is_err_and(Error::is_unknown),
@@ -92,21 +110,23 @@ impl<'a> Attempt<'a> {
         outcome.and(shown)
     }
 
-    /// Carries out the intents that a `stat` would otherwise leave out if it could not reach a decider (rule 14).
-    async fn show_across_sets(&mut self) -> Result<()> {
+    /// The inodes whose intents a `stat` would leave out if it could not reach a decider (rule 14).
+    fn unshown(&self) -> Vec<InodeId> {
         if self.laid.iter().all(|inode| inode.set() == self.directory().set()) {
-            return Ok(());
+            return Vec::new();
         }
         let is_awaited = |(inode, edits): &(&InodeId, &Vec<Edit>)| {
             edits.iter().any(Edit::changes_stat) && self.intent(edits.to_vec()).shows_once_resolved(**inode)
         };
-        let awaited = Vec::from_iter(self.parts.iter().filter(is_awaited).map(|(inode, _)| *inode));
-        if carry_out_for_receipts(&self.marking(), self.tx, &awaited).await.is_err() {
-            let sets = BTreeSet::from_iter(awaited.iter().map(|inode| inode.set()));
-            let down = sets.into_iter().flat_map(|set| self.client.down(set)).collect();
-            return Err(LogError::Unknown { inode: self.directory(), down }.into());
+        self.parts.iter().filter(is_awaited).map(|(inode, _)| *inode).collect()
+    }
+
+    async fn show_across_sets(&mut self) -> Result<()> {
+        let awaited = self.unshown();
+        if !awaited.is_empty() {
+            show(&self.marking(), self.directory(), self.tx, &awaited).await?;
+            self.laid.retain(|inode| !awaited.contains(inode));
         }
-        self.laid.retain(|inode| !awaited.contains(inode));
         Ok(())
     }
 
@@ -121,6 +141,7 @@ impl<'a> Attempt<'a> {
     }
 
     async fn find_refusal(&mut self) -> Result<()> {
+        self.check_parts()?;
         let (directories, others): (Vec<_>, Vec<_>) =
             self.parts.keys().partition(|inode| self.parts[inode].iter().all(|edit| edit.name().is_some()));
         self.ask_first(&directories).await?;
@@ -181,13 +202,25 @@ impl<'a> Attempt<'a> {
         })
     }
 
+    fn check_parts(&self) -> Result<()> {
+        self.client
+            .errand()
+            .map_or(Ok(()), |errand| errand.check_parts(self.client, self.parts.keys().copied()))
+    }
+
     async fn collect_votes(&mut self) -> Result<()> {
+        self.check_parts()?;
         self.choose_deciders().await.map_err(Error::nothing_changed)?;
         if let [_, second] = self.deciders[..] {
             return self.ask_both(second).await;
         }
         let mut first = Vec::from_iter(self.parts.keys().copied().filter(|inode| *inode != self.directory()));
+        // The victim is only a guess until the attempt has its place. That is worth a vote if it saves a step, and will probably hold.
+        if self.turn.is_some_and(|turn| self.transaction.source.is_none() || !turn.is_alone()) {
+            first.retain(|inode| self.transaction.target.1.from.is_none_or(|guess| guess.inode != *inode));
+        }
         match (&self.transaction.arrival, &first[..]) {
+            (_, []) => {}
             (Some(Edit::Birth(_)), &[new]) if new.set() != self.directory().set() => {
                 self.ask_far_newcomer(new).await?;
                 first.clear();
@@ -201,7 +234,54 @@ impl<'a> Attempt<'a> {
         if is_planted!("transaction-11-walk-before-the-moved-directory-has-voted") {
             self.ask_first(&first).await?;
         }
+        if let Some(turn) = self.turn {
+            self.take_place(turn).await?;
+        }
         self.ask_directory().await
+    }
+
+    /// Learns the victim from the line, has that vote, and waits until the place ahead has asked the directory (rule 9).
+    async fn take_place(&mut self, turn: &'a Turn<'a>) -> Result<()> {
+        let (SetName { name, from: guess, to }, ahead) = (self.transaction.target.1.clone(), turn.last());
+        // With any other victim the call has more to decide than which file loses a link.
+        let is_fit = |victim: Option<DirEntry>| {
+            let is_victim = |entry: Option<DirEntry>| entry.map(|it| it.inode) == victim.map(|it| it.inode);
+            victim == guess
+                || !(is_victim(to) || is_victim(guess) || victim.is_some_and(|it| it.kind == Kind::Directory))
+        };
+        if let Some(ahead) = ahead.as_ref().filter(|ahead| !is_fit(ahead.to)) {
+            _ = ahead.has_asked.clone().await;
+            return Err(Error::Conflict(Conflict::Outdated));
+        }
+        self.spot = Some(turn.join(self.tx, to));
+        let victim = match &ahead {
+            Some(ahead) => ahead.to,
+            None => self.client.apply(self.directory(), Peek(name)).await?,
+        };
+        if !is_fit(victim) {
+            return Err(Error::Conflict(Conflict::Outdated));
+        }
+        if victim != guess {
+            if let Some(guess) = guess.filter(|guess| self.laid.remove(&guess.inode)) {
+                let (client, tx) = (self.client.clone(), self.tx);
+                self.client.spawn(async move {
+                    _ = client.apply(guess.inode, Resolve { tx, committed: false }).await
+                });
+            }
+            self.transaction.target.1.from = victim;
+            self.find_parts();
+            self.check_parts()?;
+        }
+        if let Some(victim) = victim.filter(|victim| !self.laid.contains(&victim.inode)) {
+            // The victim is only a forecast, so its refusal may be beside the point.
+            let refused = |error: Error| {
+                if error.may_be_outdated() { Error::Conflict(Conflict::Outdated) } else { error }
+            };
+            self.ask_first(&[victim.inode]).await.map_err(refused)?;
+        }
+        let Some(ahead) = ahead else { return Ok(()) };
+        self.client.count(|stats| stats.transactions_queued += 1);
+        ahead.has_asked.await.map_err(|_| Error::Conflict(Conflict::Aborted))
     }
 
     /// Rule 11.
@@ -230,7 +310,10 @@ impl<'a> Attempt<'a> {
         let (replaced, earlier) = earlier.unwrap_or((self.tx, Vec::new()));
         let own = sets.iter().filter(|_| sets.len() > 1).map(|set| (*set, self.tx));
         let receipts = |(set, tx)| self.client.receipts_after(set, tx).into_iter().map(move |it| (set, it));
-        let debts = own.chain(earlier.iter().map(|set| (*set, replaced))).flat_map(receipts).collect();
+        // The anchor's vote has the mount's receipt.
+        let errand = self.client.errand().filter(|_| self.has_committed && sets.len() > 1);
+        let debts = own.chain(earlier.iter().map(|set| (*set, replaced))).flat_map(receipts);
+        let debts = debts.chain(errand.map(|it| (it.dir.set(), it.receipt))).collect();
         self.client.resting_on(sets.into_iter().chain(earlier)).owed(debts)
     }
 
@@ -277,7 +360,10 @@ impl<'a> Attempt<'a> {
         };
         // The directory's vote hides the name until the other's is known, so that must not depend on another set.
         let mut second = second.filter(|(inode, _)| {
-            client.locking() != Locking::PerOp && inode.set() == dir.set() && client.is_writable(dir.set())
+            client.errand().is_none()
+                && client.locking() != Locking::PerOp
+                && inode.set() == dir.set()
+                && client.is_writable(dir.set())
         });
         if let Some((new, Role::NewInode)) = second {
             self.term = match client.is_ours(new) {
@@ -357,7 +443,15 @@ impl<'a> Attempt<'a> {
             self.deciders[0].seen =
                 self.deciders[0].seen.max(self.client.seen(self.directory()).unwrap_or(0));
         }
-        let answer = self.ask(self.directory()).await;
+        let mut spot = self.spot.take();
+        let answer = {
+            // The vote joins the directory's queue at its first poll.
+            let mut vote = pin!(self.ask(self.directory()));
+            let early = (&mut vote).now_or_never();
+            spot.iter_mut().for_each(Spot::note_asked);
+            if let Some(answer) = early { answer } else { vote.await }
+        };
+        self.spot = spot;
         match answer {
             Ok(()) => _ = self.laid.remove(&self.directory()),
             _ => self.note_answer(self.directory(), &answer),
@@ -388,6 +482,11 @@ impl<'a> Attempt<'a> {
     async fn ask(&self, inode: InodeId) -> Result<()> {
         let vote = self.vote_of(inode);
         let client = if vote.decides.is_some() { &self.deciding(inode) } else { self.client };
+        if vote.decides.is_some() && client.errand().is_some() {
+            let mut request = client.request(vote);
+            request.answer = Some(Box::new(Made { tx: self.tx, unshown: self.unshown() }));
+            return client.send(inode, request).await.map(drop);
+        }
         self.interpret(inode, client.apply_under_file_locks(inode, vote).await)
     }
 
@@ -481,7 +580,7 @@ impl<'a> Attempt<'a> {
             let is_resolved = match committed {
                 Some(committed) => {
                     if is_planted!("transaction-05-use-a-slot-again-too-soon") {
-                        client.coordinator().vote_slots.lock().remove(&intent.slot);
+                        client.coordinator().vote_slots.lock().1.insert(intent.slot);
                     }
                     resolve(&client, intent.tx, laid.iter().copied(), committed).await.is_ok()
                 }
@@ -490,10 +589,10 @@ impl<'a> Attempt<'a> {
             // A later record in the slot would make a far voter suspect that its set has lost a resolve.
             let is_far = laid.iter().any(|inode| far_decider(&intent, *inode).is_some());
             if is_resolved || committed == Some(false) && !is_far {
-                client.coordinator().vote_slots.lock().remove(&intent.slot);
+                client.coordinator().vote_slots.lock().1.insert(intent.slot);
             }
             if !is_resolved && Box::pin(resolve_after_outage(&client, &intent, &laid)).await && is_far {
-                client.coordinator().vote_slots.lock().remove(&intent.slot);
+                client.coordinator().vote_slots.lock().1.insert(intent.slot);
             }
         });
     }
@@ -509,7 +608,7 @@ impl<'a> Attempt<'a> {
             time: self.client.wall(),
             mtime: None,
             patience_ms: self.lessons.patience.as_millis() as u16,
-            host: None,
+            host: self.client.host(),
         }
     }
 }

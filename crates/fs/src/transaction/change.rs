@@ -25,6 +25,28 @@ pub enum Change {
 }
 
 impl Change {
+    /// The names on which the [`plan`](Self::plan) rests.
+    pub(super) fn names(&self, target: &Place) -> Vec<Place> {
+        match self {
+            Self::Create { .. } | Self::Link(_) => Vec::new(),
+            Self::Remove { .. } => vec![target.clone()],
+            Self::Rename { source, .. } => vec![source.clone(), target.clone()],
+        }
+    }
+
+    pub(super) fn new_inode(&self) -> Option<InodeId> {
+        if let Self::Create { entry, .. } = self { Some(entry.inode) } else { None }
+    }
+
+    /// Whether any file will do as the victim.
+    pub(super) fn takes_any_victim(&self) -> bool {
+        matches!(
+            self,
+            Self::Remove { is_directory: false, victim: None }
+                | Self::Rename { how: Rename::Replace, victim: None, .. }
+        )
+    }
+
     /// The transaction that makes the change, if its names lead to these `entries`. A rename's source comes first.
     pub(crate) async fn plan(
         self,
@@ -32,6 +54,7 @@ impl Change {
         target: &Place,
         entries: Vec<Option<DirEntry>>,
     ) -> Result<Transaction> {
+        let takes_any_victim = self.takes_any_victim();
         match self {
             Self::Create { entry, birth, heritage } => Ok(Transaction {
                 arrival: Some((*birth).into()),
@@ -52,7 +75,6 @@ impl Change {
                     checked => checked?,
                 }
                 check_victim(Some(entry), victim)?;
-                let takes_any_victim = !is_directory && victim.is_none();
                 Ok(Transaction { takes_any_victim, ..Transaction::new(target, Some(entry), None) })
             }
             Self::Rename { source, how, victim } => {
@@ -72,9 +94,7 @@ impl Change {
                     (_, Some(other)) if other.inode == moved.inode => change(Some(moved), found),
                     (_, Some(other)) if let Err(refusal) = check_kinds(other) => return Err(refusal),
                     _ => Transaction {
-                        takes_any_victim: how == Rename::Replace
-                            && moved.kind != Kind::Directory
-                            && victim.is_none(),
+                        takes_any_victim: takes_any_victim && moved.kind != Kind::Directory,
                         ..change(None, Some(renamed(&source, moved)))
                     },
                 })

@@ -12,14 +12,18 @@ use crate::ops::{HoldName, Resolve, Vote};
 use crate::{Client, Conflict, Error, Result};
 
 /// The holds that a call has tried to lay, each with its directory.
-#[derive(Default)]
-pub(super) struct Holds(Vec<(InodeId, OpId)>);
+pub(super) struct Holds<'a>(Vec<(InodeId, OpId)>, &'a Client);
 
-impl Holds {
+impl<'a> Holds<'a> {
+    pub(super) fn new(client: &'a Client) -> Self {
+        Self(Vec::new(), client)
+    }
+
     /// Holds the `names` against the ranks below `rank`. The call's earlier holds go only once these are in place.
-    pub(super) async fn lay(&mut self, client: &Client, names: &[Place], rank: u64) -> Result<()> {
+    pub(super) async fn lay(&mut self, names: &[Place], rank: u64) -> Result<()> {
+        let client = self.1;
         let laid = names.iter().map(|(dir, _)| (*dir, client.new_id())).collect();
-        let earlier = std::mem::replace(self, Self(laid));
+        let earlier = std::mem::replace(self, Self(laid, client));
         let lay = async |(&(dir, tx), (_, name)): (&(InodeId, OpId), &Place)| {
             let (edits, time) = (vec![HoldName(name.clone()).into()], client.wall());
             let intent = Intent {
@@ -31,7 +35,7 @@ impl Holds {
                 time,
                 mtime: None,
                 patience_ms: 0,
-                host: None,
+                host: client.host(),
             };
             match client.apply(dir, Vote::new(intent)).await {
                 Ok(_) | Err(Error::Conflict(Conflict::Busy)) => Ok(()),
@@ -39,15 +43,17 @@ impl Holds {
             }
         };
         let answers = join_all(self.0.iter().zip(names).map(lay)).await;
-        earlier.end(client);
+        drop(earlier);
         answers.into_iter().collect()
     }
+}
 
-    /// Drops the holds in the background.
-    pub(super) fn end(self, client: &Client) {
-        for (dir, tx) in self.0 {
-            let owner = client.clone();
-            client.spawn(async move { _ = owner.apply(dir, Resolve { tx, committed: false }).await });
+impl Drop for Holds<'_> {
+    /// Resolves the holds in the background.
+    fn drop(&mut self) {
+        for (dir, tx) in self.0.drain(..) {
+            let owner = self.1.clone();
+            self.1.spawn(async move { _ = owner.apply(dir, Resolve { tx, committed: false }).await });
         }
     }
 }

@@ -623,7 +623,6 @@ fn a_far_mount_moves_a_directory_however_deep_the_tree_and_however_slow_its_vote
 }
 
 #[test]
-#[ignore = "known issue: far-directory-move"]
 fn a_mount_that_is_most_of_a_second_away_moves_a_directory_into_a_busy_tree() {
     move_from_afar::<5>(900);
 }

@@ -13,7 +13,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::Change;
 use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::timing::WAIT_MAX;
-use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime, wire};
+use sixfold_protocol::{ClientId, InodeId, OpId, SET_SIZE, SetId, WallTime, wire};
 
 use super::any_call;
 use crate::harness::{Farm, ROOT, SECOND, new};

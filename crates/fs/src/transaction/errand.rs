@@ -1,0 +1,182 @@
+//! Having the anchor's home drive a transaction (rules 16 to 18): first the mount's side, and then the home's.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::{Either, join, select};
+use futures::lock::Mutex;
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::Forward;
+use sixfold_protocol::read_lease::Part;
+use sixfold_protocol::{ClientId, InodeId, Instant, LogError, OpId};
+
+use super::abandoned::show;
+use super::{Change, Lessons, Place, Stamina, attempt_until_done};
+use crate::identity::Permissions;
+use crate::inode::InodeState;
+use crate::item::entry_key;
+use crate::ops::{LOCKED_MAX, Made, Op, Output, Request, RunErrand};
+use crate::permission::Check;
+use crate::{Client, Conflict, Error, Result, Rights};
+
+const HANDED_BACK: Error = Error::Conflict(Conflict::HandedBack);
+
+/// If a change in these directories may go to a home, the inodes on which this client has file locks.
+pub(super) fn may_send(client: &Client, dirs: &[InodeId]) -> Option<Vec<InodeId>> {
+    let locked = client.file_locks().inodes(LOCKED_MAX).filter(|_| !client.is_read_only())?;
+    dirs.iter().all(|dir| takes_changes(client, *dir) && !locked.contains(dir)).then_some(locked)
+}
+
+fn takes_changes(client: &Client, inode: InodeId) -> bool {
+    client.is_writable(inode.set()) && !client.is_unadmitted(inode.set())
+}
+
+/// Sends an errand to the home of `dir`. After any conflict nothing has changed.
+pub(super) async fn send(client: &Client, dir: InodeId, names: &[Place], mut order: RunErrand) -> Result<()> {
+    order.hints = client.coordinator().hints.take(client, names).unwrap_or_default();
+    // The homes would otherwise have to recall these, while the intents that are laid already wait.
+    names.iter().for_each(|(dir, name)| client.give_back(*dir, &[Part::Item(entry_key(name))]));
+    order.hints.iter().flatten().for_each(|entry| client.give_back(entry.inode, &[]));
+    let born = order.change.new_inode();
+    if let Change::Link(entry) = order.change {
+        client.give_back(entry.inode, &[]);
+    }
+    let before = client.new_id();
+    let Made { tx, unshown } = match client.apply_under_file_locks(dir, order).await {
+        Err(Error::Gone(gone)) if gone == dir => return Err(Error::NotFound),
+        answer => answer?,
+    };
+    born.into_iter().for_each(|inode| client.note_born(inode));
+    if unshown.is_empty() {
+        return Ok(());
+    }
+    let debts = client.receipts_after(dir.set(), before).into_iter().map(|it| (dir.set(), it)).collect();
+    Box::pin(show(&client.resting_on([dir.set()]).owed(debts), dir, tx, &unshown)).await
+}
+
+/// A mount's request, while its home works on it.
+pub(crate) struct Errand {
+    pub(crate) dir: InodeId,
+    pub(crate) mount: ClientId,
+    /// What the mount gets for the anchor's vote.
+    pub(super) receipt: OpId,
+    locked: Vec<InodeId>,
+    arrived_at: Instant,
+    deadline: Instant,
+    has_begun: AtomicBool,
+    /// Absent once the mount has had its answer. It stays locked while the anchor votes.
+    open: Mutex<Option<Open>>,
+}
+
+struct Open {
+    request: sixfold_log::Errand<InodeState>,
+    made: Option<Made>,
+}
+
+impl Client {
+    /// Runs another client's `request`, which may be an errand. The answer goes out on `link`.
+    pub fn serve(&self, link: LinkId, dir: InodeId, forward: Forward, request: Request) {
+        let Op::RunErrand(order) = &request.op else { return self.execute(link, dir, forward, request) };
+        let (mut order, caller) = (order.clone(), self.acting_as(request.identity.clone()));
+        let Some(request) = self.adopt(link, dir, forward, request) else { return };
+        let errand = Arc::new(Errand {
+            dir,
+            mount: request.client(),
+            receipt: request.receipt(),
+            locked: std::mem::take(&mut order.locked),
+            arrived_at: self.now(),
+            deadline: request.deadline(),
+            has_begun: AtomicBool::new(false),
+            open: Mutex::new(Some(Open { request, made: None })),
+        });
+        let home = caller.on(errand.clone());
+        self.spawn(async move {
+            let born = order.change.new_inode().filter(|inode| !inode.is_directory());
+            // An attempt that outlasts the deadline can no longer commit, but must still drop its intents.
+            let mut work = pin!(drive(&home, dir, order));
+            match select(&mut work, pin!(home.sleep(errand.deadline - errand.arrived_at))).await {
+                Either::Left((outcome, _)) => errand.end(&home, outcome, born).await,
+                Either::Right(_) => drop(join(errand.end(&home, Err(HANDED_BACK), None), work).await),
+            }
+        });
+    }
+}
+
+async fn drive(home: &Client, dir: InodeId, order: RunErrand) -> Result<()> {
+    let RunErrand { name, change, rank, hints, locked: _ } = order;
+    let target = &(dir, name);
+    let names = change.names(target);
+    let access = home.access(dir).await.map_err(Error::not_found_if_gone)?;
+    let check =
+        Check { caller: home.identity(), file: Permissions::of(dir, &access.attrs), lists: &access.lists };
+    let is_sticky = check.is_restricted_by_sticky_bit();
+    // A call that is going to be refused must not get a place, since all behind it would lose theirs.
+    let shares =
+        change.takes_any_victim() && !is_sticky && check.access(Rights::WRITE | Rights::EXECUTE).is_ok();
+    let sticky = is_sticky.then_some(dir).into_iter().collect();
+    let lessons = Lessons { rank, sticky, turns_at: Some((target.clone(), shares)), ..Lessons::default() };
+    let plan = async |entries| {
+        if names.is_empty() && home.entry(dir, &target.1).await?.is_some() {
+            return Err(Error::Exists);
+        }
+        change.clone().plan(home, target, entries).await
+    };
+    // Only the mount can give a further attempt another new inode.
+    let stamina = if change.new_inode().is_some() { Stamina::Once } else { Stamina::Endless };
+    let hints = (hints.len() == names.len()).then_some(hints);
+    attempt_until_done(home, dir, (&names, hints), plan, lessons, stamina).await
+}
+
+impl Errand {
+    /// Fails if the errand is over, or has waited so long for its first turn that an attempt would probably be in vain.
+    pub(super) fn check_time(&self, now: Instant) -> Result<()> {
+        let has_begun = self.has_begun.load(Ordering::Relaxed);
+        if now >= self.deadline || !has_begun && now - self.arrived_at > self.deadline - now {
+            return Err(HANDED_BACK);
+        }
+        self.has_begun.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Fails unless the home may have these inodes vote.
+    pub(super) fn check_parts(&self, home: &Client, mut parts: impl Iterator<Item = InodeId>) -> Result<()> {
+        let is_fit = |inode| takes_changes(home, inode) && !self.locked.contains(&inode);
+        if parts.all(is_fit) { Ok(()) } else { Err(HANDED_BACK) }
+    }
+
+    /// Runs the anchor's vote in the mount's name (rule 16).
+    pub(crate) async fn decide(&self, vote: Request, start_by: Instant) -> Result<Output> {
+        let mut open = self.open.lock().await;
+        let open = open.as_mut().filter(|it| !it.request.is_in_doubt()).ok_or(HANDED_BACK)?;
+        let expected = vote.answer.as_deref().cloned();
+        match open.request.run(vote, start_by).await? {
+            Output::Made(made) if Some(&made) == expected.as_ref() => open.made = Some(made),
+            // Any writer can fill the reply cache.
+            _ => return Err(LogError::Damaged(self.dir).into()),
+        }
+        Ok(Output::Done(()))
+    }
+
+    /// Answers the mount. A request that is dropped is sent again, and then closes the errand if that is in doubt.
+    async fn end(&self, home: &Client, outcome: Result<()>, born: Option<InodeId>) {
+        let Some(Open { request, made }) = self.open.lock().await.take() else { return };
+        match (made, outcome) {
+            (Some(made), Ok(())) => {
+                if born.is_some() {
+                    // The new inode can be leased once its resolve has run.
+                    home.sleep(Duration::ZERO).await;
+                }
+                request.answer(Ok(Made { unshown: Vec::new(), ..made }.into()), born)
+            }
+            (Some(made), Err(_)) => request.answer(Ok(made.into()), None),
+            (None, Ok(())) => {}
+            (None, _) if request.is_in_doubt() => {}
+            (None, Err(Error::Conflict(Conflict::HandedBack))) if !self.has_begun.load(Ordering::Relaxed) => {
+            }
+            (None, Err(Error::Log(_) | Error::TooManyRetries(_))) => request.answer(Err(HANDED_BACK), None),
+            (None, Err(error)) => request.answer(Err(error), None),
+        }
+    }
+}

@@ -17,8 +17,8 @@ use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::Timeout;
 use sixfold_protocol::{
-    BootId, ClientId, InodeId, Instant, LogError, OpId, SET_SIZE, STRIPE, SetId, TermId, Version, WallTime,
-    wire,
+    BootId, ClientId, InodeId, Instant, LogError, OpId, SET_SIZE, STRIPE, ServerId, SetId, TermId, Version,
+    WallTime, wire,
 };
 
 use crate::cache::Cache;
@@ -136,6 +136,11 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// By slot, the run of each of the object's servers with which the leader has a session.
     pub fn boots(&self) -> [Option<BootId>; SET_SIZE] {
         self.sessions.boots(self.id.set())
+    }
+
+    /// See [`Leader::has_lost`](crate::Leader::has_lost).
+    pub fn has_lost(&self, server: ServerId, boot: BootId) -> bool {
+        self.sessions.has_lost(server, boot, self.now)
     }
 
     /// The lock term in which the batch runs. A read under a lease has none.

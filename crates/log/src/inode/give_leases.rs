@@ -100,7 +100,7 @@ impl<S: StateMachine> Inode<S> {
     }
 
     /// Gives a call its answer. A remote read of an inode that is changing gets leases on the parts that are not.
-    pub(super) fn answer(&mut self, cx: &mut Context, call: Call<S>, answer: Answer<S>) {
+    pub(crate) fn answer(&mut self, cx: &mut Context, call: Call<S>, answer: Answer<S>) {
         let mut named = Vec::new();
         if !call.is_own() {
             self.visits.note(call.id.client, cx.now);
@@ -113,6 +113,26 @@ impl<S: StateMachine> Inode<S> {
             self.lease_to_writer(cx, call.written_part.as_ref(), writer);
         }
         call.answer(cx, answer, self.seen(), &named);
+    }
+
+    /// Leases an inode that an errand has just made to its creator. Its deferred changes are decided, and nobody has a copy
+    /// from before them.
+    pub(crate) fn lease_to_creator(&mut self, cx: &mut Context, (client, asked): (ClientId, Asked)) {
+        if self.queue.iter().all(Call::is_own) {
+            self.run_deferrable(cx);
+        }
+        if self.lock.is_undisturbed(cx)
+            && self.cache.version.seq == 1
+            && self.pipeline.is_empty()
+            && self.queue.is_empty()
+            && self.cache.state.may_lease(&Part::Whole)
+            && self.is_worth(cx, &Part::Whole, (client, asked))
+        {
+            self.visits.note(client, cx.now);
+            let covered =
+                Covered::Whole { version: self.cache.version, items: None, stripes: Stripes::default() };
+            self.give(cx, asked, self.cache.metadata.clone(), covered);
+        }
     }
 
     /// Leases what a client has just changed back to it, so that it need not ask about its own changes. It gives the lease

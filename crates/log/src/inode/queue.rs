@@ -278,29 +278,34 @@ impl<S: StateMachine> Queue<S> {
     pub(super) fn decline_remote_callers(&mut self, cx: &mut Context) -> bool {
         let is_failing =
             self.recent_failures(cx.now).is_some_and(|run| run.end - run.start >= START_WITHIN / 2);
-        let (lags, mut any_late) = (cx.config.host.is_some_and(|host| cx.sessions.lags(host)), false);
-        self.calls.retain(|call| {
-            if call.is_own() {
-                return true;
-            }
-            let has_servers = cx.has_quorum(self.inode, call.mode())
-                && !cx.sessions.is_refused_leases(self.inode.set(), call.mode())
-                && !(call.may_find_sounder_home() && cx.sessions.needs_unsound_server(self.inode.set()));
-            let reply = match (!lags && has_servers, cx.now >= call.deadline) {
-                (true, false) => return true,
-                (true, true) if !is_failing => {
+        let mut any_late = false;
+        let is_unwanted = |queue: &Self, cx: &Context, call: &Call<S>| {
+            !call.is_own() && (cx.now >= call.deadline || !queue.is_fit_home(cx, call))
+        };
+        while let Some(index) = self.calls.iter().position(|call| is_unwanted(self, cx, call))
+            && let Some(call) = self.calls.remove(index)
+        {
+            let reply = match !is_failing && self.is_fit_home(cx, &call) {
+                true => {
                     Forwarded::Late { in_doubt: call.in_doubt, has_moved: self.moved_at > call.arrived_at }
                 }
-                _ => Forwarded::Declined { in_doubt: call.in_doubt },
+                false => Forwarded::Declined { in_doubt: call.in_doubt },
             };
             any_late |= matches!(reply, Forwarded::Late { .. });
             if let Some(caller) = call.remote_caller().filter(|_| self.catching_up_at > call.arrived_at) {
                 cx.sessions.reply(caller.link, Reply::Inode(self.inode, InodeReply::CatchingUp));
             }
             call.hand_back(cx, reply, &[]);
-            false
-        });
+        }
         any_late
+    }
+
+    /// Whether this home does not lag, and reaches enough sound servers for a remote caller's call.
+    pub(super) fn is_fit_home(&self, cx: &Context, call: &Call<S>) -> bool {
+        !cx.config.host.is_some_and(|host| cx.sessions.lags(host))
+            && cx.has_quorum(self.inode, call.mode())
+            && !cx.sessions.is_refused_leases(self.inode.set(), call.mode())
+            && !(call.may_find_sounder_home() && cx.sessions.needs_unsound_server(self.inode.set()))
     }
 
     /// Whether there are remote callers, and all of them could find a home that reaches five servers.
@@ -310,22 +315,24 @@ impl<S: StateMachine> Queue<S> {
     }
 
     pub(super) fn decline_all_remote_callers(&mut self, cx: &mut Context) {
-        self.calls.retain(|call| {
-            if !call.is_own() {
-                call.hand_back(cx, Forwarded::Declined { in_doubt: call.in_doubt }, &[]);
-            }
-            call.is_own()
+        self.hand_back_if(cx, |call| {
+            (!call.is_own()).then_some(Forwarded::Declined { in_doubt: call.in_doubt })
         });
     }
 
     /// Has a remote caller try its calls again, wherever the lock is by then.
     pub(super) fn hand_back_calls_of(&mut self, cx: &mut Context, client: ClientId) {
-        self.calls.retain(|call| {
+        self.hand_back_if(cx, |call| {
             let is_theirs = call.remote_caller().is_some() && call.id.client == client;
-            if is_theirs {
-                call.hand_back(cx, Forwarded::Late { in_doubt: call.in_doubt, has_moved: false }, &[]);
-            }
-            !is_theirs
+            is_theirs.then_some(Forwarded::Late { in_doubt: call.in_doubt, has_moved: false })
+        });
+    }
+
+    fn hand_back_if(&mut self, cx: &mut Context, reply: impl Fn(&Call<S>) -> Option<Forwarded>) {
+        self.offer_each(|call| {
+            let Some(reply) = reply(&call) else { return Some(call) };
+            call.hand_back(cx, reply, &[]);
+            None
         });
     }
 

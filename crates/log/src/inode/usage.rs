@@ -80,7 +80,7 @@ impl Usage {
         inode: InodeId,
         call: &Call<S>,
     ) -> bool {
-        let (client, now) = (call.id.client, cx.now);
+        let (client, now) = (call.user(), cx.now);
         if self.calls.last != Some(client) {
             self.paced_until = now;
         }

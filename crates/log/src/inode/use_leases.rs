@@ -131,7 +131,11 @@ impl<S: StateMachine> Inode<S> {
             Covered::Whole { version, items, stripes } => {
                 leases.is_whole = true;
                 if !is_cache_in_use {
-                    if self.cache.version != version || self.cache.is_blank() {
+                    // A new inode is leased with its deferred changes, which have no version of their own.
+                    if self.cache.version != version
+                        || self.cache.is_blank()
+                        || self.cache.metadata.state != metadata.state
+                    {
                         self.fetches.cancel();
                         self.cache = crate::cache::Cache::new(inode, version, metadata);
                     }
@@ -157,6 +161,13 @@ impl<S: StateMachine> Inode<S> {
         let Some(leases) = &mut self.leases else { return };
         for call in self.queue.iter().filter(|call| call.is_write()) {
             call.changes.iter().chain([&Part::Whole]).for_each(|part| leases.give_back(cx, part.clone()));
+        }
+    }
+
+    /// The same for a write that a home is about to make for this client.
+    pub(crate) fn give_back(&mut self, cx: &mut Context, parts: &[Part]) {
+        if let Some(leases) = &mut self.leases {
+            parts.iter().chain([&Part::Whole]).for_each(|part| leases.give_back(cx, part.clone()));
         }
     }
 

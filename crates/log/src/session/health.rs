@@ -5,7 +5,9 @@ use std::time::Duration;
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::message::Mode;
 use sixfold_protocol::timing::{OUTAGE_GRACE, Timeout};
-use sixfold_protocol::{InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+use sixfold_protocol::{
+    BootId, InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM,
+};
 
 use super::latency::SetLatency;
 use super::{QUORUMS, Session, Sessions, State};
@@ -117,6 +119,13 @@ impl Sessions {
         let Session { state, serial, clocks, connected_at, .. } = self[server];
         let is_called = serial == 1 && matches!(state, State::Opening | State::Open);
         is_called && clocks.is_none() && !self.is_overdue(FIRST_PONG_WITHIN, server.set(), connected_at, now)
+    }
+
+    pub(crate) fn has_lost(&self, server: ServerId, boot: BootId, now: Instant) -> bool {
+        let Some(session) = self.sessions.get(usize::from(server.0)) else { return false };
+        let is_silent =
+            session.state != State::Unused && !session.is_answering() && !self.is_expected(server, now);
+        is_silent || self.lags(server) || session.boot.is_some_and(|present| present != boot)
     }
 
     pub(crate) fn down(&self, set: SetId) -> Vec<ServerId> {

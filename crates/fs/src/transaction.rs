@@ -22,7 +22,7 @@ use futures::future::try_join_all;
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 use sixfold_protocol::timing::{EXTRA_PATIENCE_MAX, INTENT_PATIENCE};
-use sixfold_protocol::{InodeId, OpId, SetId, unless_planted};
+use sixfold_protocol::{InodeId, Instant, OpId, SetId, unless_planted};
 
 pub(crate) use self::abandoned::get_past;
 pub use self::abandoned::{conclude, resolve_abandoned_if};
@@ -62,6 +62,8 @@ pub(crate) struct Coordinator {
     /// How many vote slots it has used, and those whose records can no longer be asked for.
     vote_slots: Mutex<(u32, BTreeSet<u32>)>,
     lines: Lines,
+    /// The directories in which this client has met a crowd, and when it last changed each. The oldest come first.
+    crowded: Mutex<LinkedHashMap<InodeId, Instant>>,
     /// By directory and vote slot, the transaction whose record is there, and the other sets that it names. The oldest come first.
     far_records: Mutex<LinkedHashMap<(InodeId, u32), FarRecord>>,
     /// The attempts that are still collecting votes.
@@ -136,7 +138,7 @@ struct Lessons {
 enum Stamina {
     /// After its first attempt.
     Once,
-    /// When it has lost a race in a directory that it does not lead.
+    /// When it has lost a race, or has been too slow for a rename, in a directory that it does not lead.
     UntilCrowded,
     Endless,
 }
@@ -152,10 +154,12 @@ pub(crate) async fn make<F: Future<Output = Result<Change>>>(
     let (dir, rank) = (target.0, rank_of_new_call(client));
     let dirs = Vec::from_iter(names.iter().map(|(dir, _)| *dir).chain([dir]));
     let plan = async |entries| describe(true).await?.plan(client, target, entries).await;
-    let (mut is_driver, mut handovers) = (dirs.iter().any(|dir| client.would_lead(*dir)), 0);
+    let mut is_driver = !errand::is_crowded(client, dir) || dirs.iter().any(|dir| client.would_lead(*dir));
+    let mut handovers = 0;
     loop {
         let outcome = match errand::may_send(client, &dirs).filter(|_| handovers < HANDOVERS_MAX) {
             Some(locked) if !is_driver => {
+                client.note_crowd(dir);
                 let (name, change) = (target.1.clone(), describe(false).await?);
                 let order = RunErrand { name, change, rank, hints: Vec::new(), locked };
                 let outcome = errand::send(client, dir, names, order).await;
@@ -163,7 +167,8 @@ pub(crate) async fn make<F: Future<Output = Result<Change>>>(
                 outcome
             }
             locked => {
-                let stamina = if locked.is_some() { Stamina::UntilCrowded } else { Stamina::Endless };
+                let stamina =
+                    if locked.is_some() && handovers < 2 { Stamina::UntilCrowded } else { Stamina::Endless };
                 Box::pin(drive(client, dir, names, &plan, rank, stamina)).await
             }
         };
@@ -258,7 +263,8 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
         let was_outdated =
             conflict == Conflict::Outdated && matches!(refusal, None | Some(Error::StaleName(_)));
         let was_outranked = matches!(conflict, Conflict::Outranked { .. });
-        if stamina == Stamina::UntilCrowded && (was_outdated || was_outranked) && !client.is_ours(dir) {
+        let has_lost = was_outdated || was_outranked || lessons.has_been_slow && names.len() > 1;
+        if stamina == Stamina::UntilCrowded && has_lost && !client.is_ours(dir) {
             return Err(Error::Conflict(Conflict::HandedBack));
         }
         lessons.learn(client, conflict).await?;

@@ -23,6 +23,17 @@ use crate::{Client, Conflict, Error, Result, Rights};
 
 const HANDED_BACK: Error = Error::Conflict(Conflict::HandedBack);
 
+/// A directory counts as crowded until this client has left it alone for so long.
+const CROWDED_FOR: Duration = Duration::from_secs(60);
+
+pub(super) fn is_crowded(client: &Client, dir: InodeId) -> bool {
+    let (now, crowded) = (client.now(), &mut *client.coordinator().crowded.lock());
+    while crowded.front().is_some_and(|(_, used_at)| now - *used_at >= CROWDED_FOR) {
+        crowded.pop_front();
+    }
+    crowded.contains_key(&dir)
+}
+
 /// If a change in these directories may go to a home, the inodes on which this client has file locks.
 pub(super) fn may_send(client: &Client, dirs: &[InodeId]) -> Option<Vec<InodeId>> {
     let locked = client.file_locks().inodes(LOCKED_MAX).filter(|_| !client.is_read_only())?;
@@ -76,6 +87,12 @@ struct Open {
 }
 
 impl Client {
+    /// Has this client leave the changes of a directory's names to its home, as it does once it has lost a race there.
+    pub fn note_crowd(&self, dir: InodeId) {
+        let now = self.now();
+        self.coordinator().crowded.lock().insert(dir, now);
+    }
+
     /// Runs another client's `request`, which may be an errand. The answer goes out on `link`.
     pub fn serve(&self, link: LinkId, dir: InodeId, forward: Forward, request: Request) {
         let Op::RunErrand(order) = &request.op else { return self.execute(link, dir, forward, request) };
@@ -151,10 +168,14 @@ impl Errand {
         let mut open = self.open.lock().await;
         let open = open.as_mut().filter(|it| !it.request.is_in_doubt()).ok_or(HANDED_BACK)?;
         let expected = vote.answer.as_deref().cloned();
-        match open.request.run(vote, start_by).await? {
-            Output::Made(made) if Some(&made) == expected.as_ref() => open.made = Some(made),
+        match open.request.run(vote, start_by).await {
+            Ok(Output::Made(made)) if Some(&made) == expected.as_ref() => open.made = Some(made),
+            Err(Error::Conflict(Conflict::Forgotten(_))) => {
+                return Err(LogError::Unknown { inode: self.dir, down: Vec::new() }.into());
+            }
+            Err(error) => return Err(error),
             // Any writer can fill the reply cache.
-            _ => return Err(LogError::Damaged(self.dir).into()),
+            Ok(_) => return Err(LogError::Damaged(self.dir).into()),
         }
         Ok(Output::Done(()))
     }

@@ -44,6 +44,7 @@ fn a_change_happens_once_whenever_its_home_is_lost() {
             Ok((source, filled_directory(&client, "anchor", SetId(0)).await?))
         });
         let [mount, witness] = farm.mounts(2)[..] else { unreachable!() };
+        farm.client(mount).note_crowd(dir);
         farm.call(mount, async move |client| {
             create(&client, dir, "first", Kind::File).await?;
             client.lookup(source, NAME).await.and(client.lookup(dir, NAME).await)
@@ -92,6 +93,7 @@ fn a_move_across_sets_whose_home_has_died_shows_without_its_decider() {
             ))
         });
         let [mount, witness] = farm.mounts(2)[..] else { unreachable!() };
+        farm.client(mount).note_crowd(dir);
         let ctimes = async move |client: Client| {
             Ok([client.stat(source).await?.ctime, client.stat(moved).await?.ctime])
         };

@@ -60,6 +60,7 @@ fn rename_answered_with(answer: Result<Output>) -> Option<Result<()>> {
     let (mut farm, dir) = (Farm::slower(0), Attacker::inodes()[2]);
     let mount = farm.idle_mount();
     plant_replies(&mut farm, mount, || answer.clone());
+    farm.client(mount).note_crowd(dir);
     let rename = farm.start(mount, async move |client| {
         client.rename(dir, "user.a".into(), dir, "user.b".into(), Rename::Replace).await
     });

@@ -160,6 +160,7 @@ fn a_replace_that_has_its_place_gives_way_to_an_intent_on_its_target() {
         .map(|dir| world.call(0, async move |client, _| client.entry(dir, &NAME).await).0.unwrap().unwrap());
 
     hold(&mut world, ROOT, NAME, Some(victim), u64::MAX / 2);
+    world.clients[1].note_crowd(ROOT);
     let replace =
         begin(&mut world, async move |client, _| client.rename(dir, NAME, ROOT, NAME, Rename::Replace).await);
     (0..5).for_each(|_| drop(world.round()));
@@ -195,10 +196,9 @@ fn a_directory_takes_only_so_many_holds() {
     assert_eq!(refusal, Some(Error::Conflict(Conflict::Busy)));
 }
 
-/// Has an unlink that its client drives commit, and its file deleted, before its client hears the file's vote.
+/// Has an unlink commit, and its file deleted, before its client hears the file's vote.
 fn lose_the_victims_answer(world: &mut Lockstep) -> Receiver<Result<()>> {
     world.lost_answers = Some(world.file);
-    world.clients[1].advise_lock(ROOT);
     let unlink = begin(world, async |client, _| client.unlink(ROOT, NAME).await);
     assert!(!has_name(world));
     delete_file(world);
@@ -237,7 +237,6 @@ fn an_unlink_whose_record_has_gone_too_does_not_say_that_the_name_was_missing() 
 fn an_unlink_that_was_aborted_takes_no_credit_for_the_next() {
     let mut world = world();
     world.lost_requests = Some(world.file);
-    world.clients[1].advise_lock(ROOT);
     let unlink = begin(&mut world, async |client, _| client.unlink(ROOT, NAME).await);
     assert_eq!(world.call(0, async |client, _| client.unlink(ROOT, NAME).await).0, Ok(()));
     delete_file(&mut world);

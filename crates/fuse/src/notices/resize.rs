@@ -154,7 +154,7 @@ impl Mount {
                 this.end_cut(node).await;
             }
         });
-        let (mut pause, most) = (LOOK_AFTER, self.with_copy(node, |copy| copy.goal()));
+        let mut pause = LOOK_AFTER;
         let seen = loop {
             if let Either::Left((seen, _)) = select(&mut reported, pin!(self.client.sleep(pause))).await {
                 break seen.ok().flatten();
@@ -171,7 +171,7 @@ impl Mount {
                     }
                 }
                 (Step::Lower, Either::Right((Some(seen), _)))
-                    if self.has_been_lowered(node, seen.size, most) =>
+                    if self.with_copy(node, |copy| copy.size.shows_lowering(seen.size)) == Some(true) =>
                 {
                     break Some(seen.size);
                 }
@@ -182,11 +182,6 @@ impl Mount {
             self.client.sleep(LOOK_AFTER).await;
         }
         self.change_copy(node, end_step(seen));
-    }
-
-    fn has_been_lowered(&self, node: INodeNo, seen: u64, first_goal: Option<u64>) -> bool {
-        Some(seen) <= first_goal
-            || self.with_copy(node, |copy| copy.size.was_told_in_step(seen)) == Some(true)
     }
 
     /// Waits until the inode's lock has been free. No call can be using an earlier size after that.

@@ -116,8 +116,10 @@ impl Size {
         self.failures >= FAILURES_MAX
     }
 
-    pub(super) fn was_told_in_step(&self, size: u64) -> bool {
-        self.moving.as_ref().is_some_and(|(_, sizes)| sizes.contains(&size))
+    /// Whether a kernel that is `seen` with this size has been lowered. The step's first size is the goal with which it began,
+    /// and the file may have grown back since.
+    pub(super) fn shows_lowering(&self, seen: u64) -> bool {
+        self.moving.as_ref().is_some_and(|(_, sizes)| Some(&seen) <= sizes.first() || sizes.contains(&seen))
     }
 
     pub(super) fn awaits_writer(&self) -> bool {

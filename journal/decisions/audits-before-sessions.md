@@ -41,6 +41,20 @@ Servers used to learn of a finished mend only at their turn to run one, up to 2.
 We had [turned down](stopping-in-doubt.md) holding such a vote back, since one that is in doubt must still get its answer. So it is sent, and the reply cache answers it if it has run.
 Otherwise it fails as it would have on time, and its client confirms the other votes and tries again. A client now also takes a set for unsure unless four servers say otherwise, since the other three could clear a restored set.
 
+## A vote that comes after the audit
+
+We first called this a limit. A second reader objected that its argument was only a cost, and a test then showed both names in 8 cases of 8. It takes a revert, and a new session, within the 4.25 s for which a deciding vote is good.
+
+| Option | Outcome |
+|---|---|
+| The mover confirms its voters if its sessions have changed | The vote has left before the revert |
+| Every session waits 4.4 s after its server's links have broken | A pause of 3 s would then fail calls |
+| The decider's set refuses such votes for 4.4 s after the other's links have broken | It needs no clock. But its leaders and its acceptors must both be told, and every cut between sets would stall moves. Not built |
+| **Sessions wait only if a new link shows that the server's clock has missed some time** | Chosen. Each witness already sends its own clock, or after a restart its age |
+
+The cost falls on a virtual machine that was paused with its clock stopped, for long enough to lose its links: its new sessions open 4.4 s later.
+A revert that sets the monotonic clock forward is not noticed in this way, and nor is one that loses under 3% of the time between two questions. The third option would close those. The model does not have this rule.
+
 ## A wrong guess
 
 A test of inode numbers began to fail now and then. We blamed those late servers, and it passed once by luck. In truth a new mount's sessions now open at different times.

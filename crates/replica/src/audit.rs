@@ -1,15 +1,16 @@
 //! How far this server's [audits](sixfold_protocol::audit) have come, and those of the other sets.
 //!
 //! No session outlasts a revert, so each mount's session waits for audits that began after its hello. A time here is on this
-//! server's clock. It only orders steps, unless it is that of a hello, which waits for silent witnesses only so long.
+//! server's clock. It only orders steps, unless a hello waits: for silent witnesses, or for votes that a revert has overtaken.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use sixfold_protocol::admission::Testimony;
 use sixfold_protocol::audit::{Accounts, Bookmark};
-use sixfold_protocol::timing::WITNESS_PATIENCE;
-use sixfold_protocol::{Instant, OpId, READ_QUORUM, SET_SIZE, ServerId, SetId};
+use sixfold_protocol::timing::{FAR_VOTES_TRUSTED_FOR, WITNESS_PATIENCE, outlasting};
+use sixfold_protocol::{Instant, OpId, READ_QUORUM, SET_SIZE, ServerId, SetId, is_planted};
 
 /// A debt is on five stores, or on three if a recovery has committed its log entry.
 const WITNESSES_MIN: usize = READ_QUORUM;
@@ -41,6 +42,10 @@ struct Witness {
     checked: (Moment, Instant),
     /// The question of the last that has failed.
     failed: Moment,
+    /// Its last answer, and when that was asked for.
+    heard: Option<(Instant, Accounts)>,
+    /// Until then it may yet take the deciding vote of a move whose other votes a revert has cost this set.
+    late_votes_until: Instant,
     /// How long its quickest answer took.
     latency: Option<Duration>,
     /// Wakes the task that asks it.
@@ -59,13 +64,24 @@ struct Witness {
 
 impl Witness {
     fn has_checked(&self, hello: Moment) -> bool {
-        self.checked.0.hellos >= hello.hellos
+        self.checked.0.hellos >= hello.hellos && self.checked.0.at >= self.late_votes_until
     }
 
     fn is_awaited(&self, hello: Moment, now: Instant) -> bool {
         !self.has_checked(hello)
             && (self.is_being_audited && self.failed.hellos < hello.hellos
-                || now < hello.at.max(self.checked.1) + self.patience())
+                || now < hello.at.max(self.checked.1).max(self.late_votes_until) + self.patience())
+    }
+
+    /// A revert breaks the link, and takes this server's clock back. A cut or a paused process does only the first.
+    fn shows_revert(&self, said: &Testimony, now: Instant) -> bool {
+        self.heard.is_some_and(|(asked_at, last)| {
+            let (link, last_link) = (said.accounts.latest.connection, last.latest.connection);
+            let passed = if link.0 == last_link.0 { said.accounts.now - last.now } else { said.writable_for };
+            link != last_link
+                && passed > outlasting(now - asked_at)
+                && !is_planted!("open-a-session-before-a-late-vote")
+        })
     }
 
     fn patience(&self) -> Duration {
@@ -148,10 +164,14 @@ impl Audit {
         &mut self,
         from: ServerId,
         asked_at: Instant,
-        said: Accounts,
+        said: &Testimony,
         now: Instant,
     ) -> bool {
         let witness = self.witness(from);
+        if witness.shows_revert(said, now) {
+            witness.late_votes_until = now + outlasting(FAR_VOTES_TRUSTED_FOR);
+        }
+        let said = witness.heard.insert((asked_at, said.accounts)).1;
         witness.latency = Some(witness.latency.unwrap_or(Duration::MAX).min(now - asked_at));
         witness.awaited.take_if(|(_, then)| then.latest.connection != said.latest.connection);
         if let Some((asked_at, _)) = witness.awaited.take_if(|(_, then)| then.now < said.audited_through) {
@@ -178,8 +198,10 @@ impl Audit {
         witness.is_being_audited = false;
         witness.wake();
         let Some((bookmark, lacked)) = found else { return witness.failed = question };
-        // A revert breaks every link. So a debt that comes later on the same link is no sign of one, and a writer can make it up.
-        if witness.bookmark.replace(bookmark).is_none_or(|last| last.connection != bookmark.connection) {
+        // A revert breaks every link. So a debt that comes later than any late vote is no sign of one, and a writer can make it up.
+        let is_first =
+            witness.bookmark.replace(bookmark).is_none_or(|last| last.connection != bookmark.connection);
+        if is_first || witness.checked.0.at < witness.late_votes_until {
             grave.extend(lacked.difference(lost));
         }
         lost.extend(lacked);

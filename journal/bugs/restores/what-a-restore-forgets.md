@@ -23,11 +23,12 @@ To wait for another set would turn each double outage into a stop of the sound s
 
 ## A revert with memory
 
-`revert-in-an-outage`. The twin is a set whose machines were paused for as long. It [asks the other sets](../../decisions/audits-before-sessions.md) before it opens a session. Three cases are left, and nobody has yet tried to refute these:
+`revert-in-an-outage`. The twin is a set whose machines were paused for as long. It [asks the other sets](../../decisions/audits-before-sessions.md) before it opens a session. Three cases were left. A second reader could not refute the first two, and did refute the third:
 
 - The set that has the evidence does not answer. The paused twin must serve while that is down, and within a second.
 - The mount was reverted too, with its connections and its clock. Its twin answers from its cache, with no message.
 - The deciding vote of a move arrives after the audit. Until then no node within reach has evidence, and the twin has only reconnected. To wait out that vote would cost every new session over 4 s.
+  But only a server whose clock has missed some time need wait, and [it now does](../../decisions/audits-before-sessions.md#a-vote-that-comes-after-the-audit).
 
 ## Inode numbers
 

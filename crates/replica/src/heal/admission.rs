@@ -44,9 +44,7 @@ impl Healer {
                     return;
                 }
                 let now = self.now();
-                if said.is_intact
-                    && self.local().audit().handle_accounts(witness, question.at, said.accounts, now)
-                {
+                if said.is_intact && self.local().audit().handle_accounts(witness, question.at, &said, now) {
                     self.spawn(self.clone().audit(witness, question, said.accounts.latest));
                 }
             }

@@ -535,6 +535,34 @@ fn a_set_that_is_reverted_and_hears_no_other_shows_no_old_name() {
 }
 
 #[test]
+fn a_set_that_is_reverted_while_a_deciding_vote_is_on_its_way_shows_no_old_name() {
+    on_cases(8, |seed| {
+        let (mut scene, frozen, ()) = Scene::with_snapshot(seed, Kind::File, |_| ());
+        let (old, new, mover) = (scene.old, scene.new, scene.mover);
+        scene.farm.pass(SECOND);
+        let _renamed = scene.move_up_to(old);
+        let held = Vec::from_iter(servers_of(1).map(|server| (mover, server)));
+        scene.farm.world.network.block(&held);
+        scene.farm.pass(20 * MILLISECOND);
+        scene.farm.world.pause(mover);
+        scene.revert(frozen);
+        let mount = scene.farm.world.add_node(None, Locking::Home);
+        let _early = scene.farm.start(mount, async move |it| it.lookup(old, "other".into()).await.map(drop));
+        scene.farm.pass(300 * MILLISECOND);
+        scene.farm.world.network.unblock(&held);
+        let is_moved = (0..100).any(|_| {
+            let found = scene.farm.start(mount, async move |it| it.entry(new, &"it".into()).await);
+            scene.farm.pass(20 * MILLISECOND);
+            matches!(scene.farm.wait(found, 20 * SECOND), Some(Ok(Some(_))))
+        });
+        assert!(is_moved, "the vote has not arrived");
+        scene.check_shows_only_new_name(mount)?;
+        scene.farm.world.stop(mover, Stop::PowerCut);
+        scene.check_is_mended()
+    });
+}
+
+#[test]
 fn a_set_that_is_reverted_shows_no_old_name_although_its_dead_links_look_open() {
     on_cases(8, |seed| {
         let (mut scene, frozen) = Scene::moved(seed, Kind::File);

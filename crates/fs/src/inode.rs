@@ -305,6 +305,11 @@ impl Intent {
             && self.deciders.iter().any(|it| it.inode.set() != inode.set())
     }
 
+    /// Whether its driver is a home on another set than `inode`.
+    pub(crate) fn has_far_host(&self, inode: InodeId) -> bool {
+        self.host.is_some_and(|(server, _)| server.set() != inode.set())
+    }
+
     pub(crate) fn only_moves_times_or_subdirectories(&self) -> bool {
         self.edits.iter().all(|edit| matches!(edit, Edit::SetName(_) | Edit::Move(_) | Edit::Touch(_)))
     }

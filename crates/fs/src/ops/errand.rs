@@ -9,11 +9,12 @@ use sixfold_protocol::{InodeId, OpId};
 use super::directory::search;
 use super::view::refuse;
 use super::{Lookup, Operation, Rules, Step, View};
-use crate::identity::Identity;
-use crate::inode::InodeState;
+use crate::identity::{Identity, Permissions};
+use crate::inode::{InodeState, Kind};
 use crate::item::{DirEntry, Name, entry_key};
+use crate::permission::Check;
 use crate::transaction::Change;
-use crate::{Conflict, validate};
+use crate::{Conflict, Rights, validate};
 
 /// A mount that has file locks on more inodes than this drives its own transactions.
 pub(crate) const LOCKED_MAX: usize = 64;
@@ -69,6 +70,8 @@ impl Operation for RunErrand {
 }
 
 /// Like a [`Lookup`] that waits for no intent. The first place in a line takes its victim from this, and must not wait (rule 9).
+///
+/// It refuses a caller that may not remove the file, as an unlink would.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Peek(pub Name);
 
@@ -81,10 +84,23 @@ impl Operation for Peek {
     }
 
     fn apply(&self, inode: &mut View) -> Step<Option<DirEntry>> {
-        search(inode, &self.0)
+        match inode.permission()?.access(Rights::WRITE) {
+            Err(refusal) if self.lookup().apply(inode)?.is_some_and(|it| it.kind != Kind::Directory) => {
+                Err(refusal.into())
+            }
+            _ => search(inode, &self.0),
+        }
     }
 
     fn read_at_once(&self, view: &CommittedView<InodeState>, caller: &Identity) -> Option<Option<DirEntry>> {
-        Lookup { name: self.0.clone(), with_attrs: false, with_contents: false }.read_at_once(view, caller)
+        let (attrs, lists) = (view.latest().attrs()?, &view.latest().lists);
+        Check { caller, file: Permissions::of(view.id(), &attrs), lists }.access(Rights::WRITE).ok()?;
+        self.lookup().read_at_once(view, caller)
+    }
+}
+
+impl Peek {
+    fn lookup(&self) -> Lookup {
+        Lookup { name: self.0.clone(), with_attrs: false, with_contents: false }
     }
 }

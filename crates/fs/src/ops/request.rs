@@ -12,7 +12,7 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
 use sixfold_protocol::read_lease::Part;
-use sixfold_protocol::timing::INTENT_PATIENCE;
+use sixfold_protocol::timing::{INTENT_PATIENCE, Timeout};
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure, sets};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, WallTime, unless_planted, wire};
 
@@ -30,6 +30,8 @@ use crate::item::{DirEntry, Family, entry_key};
 use crate::validate::{self, NAMED_MAX, PARTS_MAX};
 use crate::{Conflict, Error, Result, forms};
 
+/// A leader does not watch the servers of other sets. So after this long it leaves the wait for one's intent to the caller.
+const FAR_HOST_PATIENCE: Timeout = Timeout::new(200, 4);
 const SET_ID_BITS: u16 = 0o6000;
 /// A pause holds up every change of a name, so a `stat` tries this often to do without one.
 const EXTRA_WAITS_MAX: u32 = 4;
@@ -247,7 +249,8 @@ impl Request {
         let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).chain([object.id().set()]);
         let may_wait = !self.may_pass_intents() || sets().all(|set| object.is_writable(set));
         let is_lost = intent.host.is_some_and(|(server, boot)| object.has_lost(server, boot));
-        may_wait && !is_lost && !sets().all(|set| object.is_overdue(INTENT_PATIENCE, set, since))
+        let patience = if intent.has_far_host(object.id()) { FAR_HOST_PATIENCE } else { INTENT_PATIENCE };
+        may_wait && !is_lost && !sets().all(|set| object.is_overdue(patience, set, since))
     }
 }
 

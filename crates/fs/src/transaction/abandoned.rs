@@ -113,16 +113,18 @@ async fn call_for_mend(client: &Client, inode: InodeId, intent: &Intent) -> Resu
 /// Whether an intent is still there after the time that its client and its deciders' sets need. Whoever has waited for it
 /// so far has gone by the latency of the inode's own set, and may know no other.
 async fn outlasts_slow_parties(client: &Client, inode: InodeId, intent: &Intent) -> Result<bool> {
-    if intent.host.is_some_and(|(server, boot)| client.has_lost(server, boot)) {
-        return Ok(true);
-    }
     let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).filter(|set| *set != inode.set());
     join_all(sets().map(|set| client.measure(set))).await;
-    let (began, waited) = (client.now(), client.allow(INTENT_PATIENCE, inode.set()));
+    let began = client.now();
+    let waited =
+        if intent.has_far_host(inode) { Duration::ZERO } else { client.allow(INTENT_PATIENCE, inode.set()) };
     let asked = EXTRA_PATIENCE_MAX.min(Duration::from_millis(intent.patience_ms.into()));
     while client.now() - began < asked
         || sets().any(|set| client.now() - began + waited < client.allow(INTENT_PATIENCE, set))
     {
+        if intent.host.is_some_and(|(server, boot)| client.has_lost(server, boot)) {
+            break;
+        }
         client.sleep(SLOW_DECIDER_POLL).await;
         if !client.apply_once(inode, HasIntent(intent.tx)).await? {
             return Ok(false);

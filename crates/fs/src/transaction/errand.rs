@@ -17,7 +17,7 @@ use super::{Change, Lessons, Place, Stamina, attempt_until_done};
 use crate::identity::Permissions;
 use crate::inode::InodeState;
 use crate::item::entry_key;
-use crate::ops::{LOCKED_MAX, Made, Op, Output, Request, RunErrand};
+use crate::ops::{LOCKED_MAX, Made, Op, Output, Peek, Request, RunErrand};
 use crate::permission::Check;
 use crate::{Client, Conflict, Error, Result, Rights};
 
@@ -130,8 +130,11 @@ async fn drive(home: &Client, dir: InodeId, order: RunErrand) -> Result<()> {
         Check { caller: home.identity(), file: Permissions::of(dir, &access.attrs), lists: &access.lists };
     let is_sticky = check.is_restricted_by_sticky_bit();
     // A call that is going to be refused must not get a place, since all behind it would lose theirs.
-    let shares =
-        change.takes_any_victim() && !is_sticky && check.access(Rights::WRITE | Rights::EXECUTE).is_ok();
+    let is_permitted = check.access(Rights::WRITE | Rights::EXECUTE).is_ok();
+    if !is_permitted && change.takes_any_victim() && names.len() == 1 {
+        home.apply(dir, Peek(target.1.clone())).await.map_err(Error::not_found_if_gone)?;
+    }
+    let shares = change.takes_any_victim() && is_permitted && !is_sticky;
     let sticky = is_sticky.then_some(dir).into_iter().collect();
     let lessons = Lessons { rank, sticky, turns_at: Some((target.clone(), shares)), ..Lessons::default() };
     let plan = async |entries| {

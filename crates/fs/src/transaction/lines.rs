@@ -13,7 +13,7 @@ use super::Place;
 use crate::item::{DirEntry, Name};
 
 /// How many attempts run in one directory at once. This also bounds the intents that they leave in a source's log entries.
-const ROOM: u32 = 128;
+const ROOM: u32 = 256;
 /// How much of its name's room an attempt takes if it shares the name. One popular name thus leaves half the directory's.
 const SHARE: u32 = 2;
 

@@ -11,11 +11,13 @@ use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 use super::{Farm, MILLISECOND, Program, SECOND, both_ways, create, on_cases};
 use crate::harness::ROOT;
 use crate::plan::Plan;
-use crate::world::{NodeId, Stop};
+use crate::world::{Flaw, NodeId, Stop};
 
 const NAME: Bytes = Bytes::from_static(b"name");
 /// A fault strikes at one of so many moments, which cover a whole call.
 const MOMENTS: u64 = 16;
+/// Each end of a connection adds this. The plan's own delays have a long tail, which holds up all that follows on a busy one.
+const DISTANCE: Flaw = Flaw::Delay(Duration::from_micros(500));
 const MOMENT: Duration = Duration::from_micros(500);
 
 fn home_of(dir: InodeId) -> NodeId {
@@ -123,7 +125,8 @@ struct Publishers {
 
 impl Publishers {
     fn new() -> Self {
-        let mut farm = Farm::slower_with(0, |plan| Plan { network_micros: 2000, disk_micros: 1000, ..plan });
+        let mut farm = Farm::slower_with(0, |plan| Plan { network_micros: 100, disk_micros: 1000, ..plan });
+        (0..SET_SIZE).for_each(|server| farm.world.network.set_flaw(server, Some(DISTANCE)));
         let ((drafts, _), (dir, _)) = farm.make(async |client| {
             Ok((
                 filled_directory(&client, "drafts", SetId(0)).await?,
@@ -133,9 +136,15 @@ impl Publishers {
         Self { farm, drafts, dir, programs: Vec::new() }
     }
 
+    fn mounts(&mut self, count: usize) -> Vec<NodeId> {
+        let mounts = self.farm.mounts(count);
+        mounts.iter().for_each(|mount| self.farm.world.network.set_flaw(*mount, Some(DISTANCE)));
+        mounts
+    }
+
     fn add(&mut self, mounts: usize, programs_each: usize) {
         let (drafts, dir) = (self.drafts, self.dir);
-        for mount in self.farm.mounts(mounts).repeat(programs_each) {
+        for mount in self.mounts(mounts).repeat(programs_each) {
             let draft = Bytes::from(self.programs.len().to_string());
             self.programs.push(self.farm.repeat(mount, MILLISECOND, move |client| {
                 let draft = draft.clone();
@@ -148,18 +157,18 @@ impl Publishers {
         self.run();
     }
 
-    /// The rate of the next half second's replaces, none of which may fail, and the slowest of them.
+    /// The rate of the replaces in the next quarter of a second, none of which may fail, and the slowest of them.
     fn run(&mut self) -> (usize, Duration) {
-        self.farm.pass(SECOND / 2);
+        self.farm.pass(SECOND / 4);
         let times = Vec::from_iter(self.programs.iter().flat_map(Program::times));
-        (2 * times.len(), times.into_iter().max().unwrap_or_default())
+        (4 * times.len(), times.into_iter().max().unwrap_or_default())
     }
 }
 
 #[test]
 fn forty_mounts_replace_one_name_a_thousand_times_a_second_and_its_readers_hardly_wait() {
     let mut publishers = Publishers::new();
-    let (dir, reader) = (publishers.dir, publishers.farm.mount());
+    let (dir, reader) = (publishers.dir, publishers.mounts(1)[0]);
     publishers.add(40, 1);
     let lookups = publishers.farm.repeat(reader, MILLISECOND, move |client| async move {
         client.entry(dir, &NAME).await?.ok_or(Error::NotFound)
@@ -175,8 +184,10 @@ fn a_name_is_replaced_as_often_with_five_hundred_waiting_and_is_quick_again_once
     publishers.add(100, 1);
     let (busy, _) = publishers.run();
     publishers.add(100, 5);
+    publishers.run();
     let (crowded, slowest) = publishers.run();
     publishers.programs.truncate(1);
+    publishers.farm.pass(SECOND / 2);
     publishers.run();
     let (_, afterwards) = publishers.run();
     println!(
@@ -191,7 +202,7 @@ fn a_caller_that_is_refused_again_and_again_does_not_slow_the_replacers_of_its_n
     let mut publishers = Publishers::new();
     publishers.add(40, 1);
     let ((alone, _), dir) = (publishers.run(), publishers.dir);
-    let _refused = Vec::from_iter(publishers.farm.mounts(4).into_iter().map(|mount| {
+    let _refused = Vec::from_iter(publishers.mounts(4).into_iter().map(|mount| {
         publishers.farm.repeat(mount, MILLISECOND, move |client| async move {
             let user = Identity { uid: 7, gid: 7, privileges: Privileges::Known(Default::default()) };
             assert_eq!(client.acting_as(user).unlink(dir, NAME).await, Err(Error::Denied));
@@ -206,8 +217,8 @@ fn a_caller_that_is_refused_again_and_again_does_not_slow_the_replacers_of_its_n
 #[test]
 fn forty_mounts_take_one_lock_file_in_turn_within_a_second() {
     let mut publishers = Publishers::new();
-    let (farm, dir) = (&mut publishers.farm, publishers.dir);
-    let (mounts, began) = (farm.mounts(40), farm.world.now());
+    let (mounts, farm, dir) = (publishers.mounts(40), &mut publishers.farm, publishers.dir);
+    let began = farm.world.now();
     let turns = Vec::from_iter(mounts.into_iter().map(|mount| {
         farm.start(mount, async move |client| {
             while create(&client, dir, "lock", Kind::File).await == Err(Error::Exists) {

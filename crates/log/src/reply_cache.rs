@@ -8,11 +8,13 @@
 //! low-water mark has not passed the named entry, a write with no cached answer has therefore never run.
 
 use std::cmp::Reverse;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sixfold_format::{Blob, forms};
 use sixfold_protocol::item::Key;
+use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::validate::ITEM_BYTES_MAX;
 use sixfold_protocol::{ClientId, LogError, OpId, unless_planted, wire};
 
@@ -56,6 +58,29 @@ forms! {
 }
 sixfold_protocol::encoded!(Replies => RepliesForm);
 
+/// The items that a batch's writes have used. Each is decoded and stored once, however many writes its client has in the batch.
+#[derive(Default)]
+pub(crate) struct OpenReplies(BTreeMap<ClientId, (Replies, bool)>);
+
+impl OpenReplies {
+    /// Stores those that have changed.
+    pub(crate) fn close<S: StateMachine>(&mut self, object: &mut Object<S>) {
+        for (client, (mut replies, _)) in
+            std::mem::take(&mut self.0).into_iter().filter(|(_, (_, has_changed))| *has_changed)
+        {
+            replies.trim();
+            object.store_item(key_of(client), Some(wire::encode(&replies).into()));
+        }
+        object.take_changed();
+    }
+}
+
+/// Whether a client has had the answer to one write by the time of another, since that has taken its lane. The last is shared.
+fn is_superseded(counter: u64, by: u64) -> bool {
+    let lanes = u64::from(LANES);
+    counter < by && counter % lanes == by % lanes && by % lanes != lanes - 1
+}
+
 impl Replies {
     /// Drops the oldest answers, as far as the item would be too large.
     fn trim(&mut self) {
@@ -84,16 +109,21 @@ pub fn forge_replies(client: ClientId, answers: Vec<(u64, Bytes)>) -> (Key, Byte
 /// Runs a call, unless it has run before or may have.
 pub(crate) fn run_once<S: StateMachine>(
     object: &mut Object<S>,
+    open: &mut OpenReplies,
     call: &mut Call<S>,
     caller: Caller,
 ) -> Tried<S> {
     if call.is_write() && call.seen.is_none() {
         return Tried::BelowLowWaterMark;
     }
-    let replies = match call.properties.caches_reply.then(|| consult(object, call, caller)).transpose() {
-        Ok(replies) => replies,
-        Err(tried) => return tried,
-    };
+    if call.properties.caches_reply {
+        if let Err(tried) = consult(object, open, call, caller) {
+            return tried;
+        }
+    } else if call.is_write() && !call.properties.may_defer {
+        // It may list or prune the items, or delete the object.
+        open.close(object);
+    }
     object.caller = call.id.client;
     object.may_park = call.may_stay_parked(object.now());
     let step = S::apply(&mut call.op, object);
@@ -105,18 +135,19 @@ pub(crate) fn run_once<S: StateMachine>(
         Err(Stop::Parked(key)) => return Tried::Parked(key),
     };
     // A failure changed nothing. It is worth a log entry only if a stray copy of the write might yet succeed.
-    if let Some(replies) = replies.filter(|_| answer.is_ok() || call.in_doubt) {
-        remember(object, replies, call, caller, &answer);
+    if call.properties.caches_reply && (answer.is_ok() || call.in_doubt) {
+        remember(object, open, call, caller, &answer);
     }
     Tried::Done(answer)
 }
 
-/// The item that the write's answer is to join, or else what to do in place of running the write.
+/// Opens the item that the write's answer is to join, or else says what to do in place of running the write.
 fn consult<S: StateMachine>(
     object: &mut Object<S>,
+    open: &mut OpenReplies,
     call: &Call<S>,
     caller: Caller,
-) -> Result<Replies, Tried<S>> {
+) -> Result<(), Tried<S>> {
     let (key, inode) = (key_of(call.id.client), object.id());
     let unknown = || LogError::Unknown { inode, down: Vec::new() }.into();
     // A creation in doubt may have happened, and the object been deleted and forgotten since.
@@ -137,13 +168,18 @@ fn consult<S: StateMachine>(
     }
     // A remote caller's word is old. It still holds if no log entry has been written since the one that the caller saw.
     let may_skip_fetch = caller.is_clean && (call.is_own() || call.seen == Some(object.seq()));
-    if !may_skip_fetch && object.item_among(&key, || Key::family(Key::REPLY_CACHE)).is_err() {
+    let is_written = open.0.get(&call.id.client).is_some_and(|(_, has_changed)| *has_changed);
+    if !may_skip_fetch && !is_written && object.item_among(&key, || Key::family(Key::REPLY_CACHE)).is_err() {
         return Err(Tried::Waiting);
     }
-    let replies = match object.cached_item(&key).map(|value| object.decode(&key, value)) {
-        None => Replies::default(),
-        Some(Ok(replies)) => replies,
-        Some(Err(error)) => return Err(Tried::Done(Err(if call.in_doubt { unknown() } else { error }))),
+    let (replies, _) = match open.0.entry(call.id.client) {
+        Entry::Occupied(opened) => opened.into_mut(),
+        Entry::Vacant(place) => {
+            match object.cached_item(&key).map(|value| object.decode(&key, value)).transpose() {
+                Ok(replies) => place.insert((replies.unwrap_or_default(), false)),
+                Err(error) => return Err(Tried::Done(Err(if call.in_doubt { unknown() } else { error }))),
+            }
+        }
     };
     if unless_planted!(!(caller.is_clean && call.is_own()), "consult-no-cached-replies", false) {
         if let Some((_, answer)) = replies.answers.iter().find(|(counter, _)| *counter == call.id.counter) {
@@ -151,28 +187,32 @@ fn consult<S: StateMachine>(
             object.add_receipt(call.receipt);
             return Err(Tried::Repeated(S::decode_answer(answer).unwrap_or_else(|_| Err(unknown()))));
         }
-        if call.id.counter < replies.confirmed {
+        if call.id.counter < replies.confirmed
+            || replies.answers.iter().any(|(later, _)| is_superseded(call.id.counter, *later))
+        {
             // This is a stray copy of a write that was answered long ago. Nobody is listening.
             return Err(Tried::Repeated(Err(unknown())));
         }
     }
-    if call.seen < Some(object.low_water_mark()) { Err(Tried::BelowLowWaterMark) } else { Ok(replies) }
+    if call.seen < Some(object.low_water_mark()) { Err(Tried::BelowLowWaterMark) } else { Ok(()) }
 }
 
 fn remember<S: StateMachine>(
     object: &mut Object<S>,
-    mut replies: Replies,
+    open: &mut OpenReplies,
     call: &Call<S>,
     caller: Caller,
     answer: &Answer<S>,
 ) {
+    let (replies, has_changed) = open.0.get_mut(&call.id.client).expect("the write has consulted its item");
+    *has_changed = true;
     replies.written = object.seq().saturating_add(1);
     replies.confirmed = replies.confirmed.max(caller.confirmed);
-    replies.answers.retain(|(counter, _)| *counter >= replies.confirmed);
+    replies
+        .answers
+        .retain(|(counter, _)| *counter >= replies.confirmed && !is_superseded(*counter, call.id.counter));
     replies.answers.push((call.id.counter, S::encode_answer(answer)));
-    replies.trim();
     object.add_receipt(call.receipt);
-    object.store_item(key_of(call.id.client), Some(wire::encode(&replies).into()));
 }
 
 fn all_replies<S: StateMachine>(object: &mut Object<S>) -> Result<Vec<(Replies, Key)>, Stop<S::Error>> {

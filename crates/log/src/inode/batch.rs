@@ -14,7 +14,7 @@ use crate::cache::Cache;
 use crate::call::{Call, Caller};
 use crate::company::Company;
 use crate::context::Context;
-use crate::reply_cache::{Tried, run_once};
+use crate::reply_cache::{OpenReplies, Tried, run_once};
 use crate::{Object, StateMachine};
 
 /// A batch takes no more calls once it has this many bytes, which bounds a log entry.
@@ -70,7 +70,7 @@ pub(super) fn run<S: StateMachine>(
     let (mut parked, mut bytes, mut is_urgent) = (Vec::new(), 0, false);
     let (mut wants, mut wants_of_reads) = (Vec::new(), Vec::new());
     let (has_blocked, may_unblock) = (Cell::new(false), Cell::new(false));
-    let mut unnoticed = Change::default();
+    let (mut unnoticed, mut replies) = (Change::default(), OpenReplies::default());
     let mut try_call = |mut call: Call<S>| {
         // Nothing can change a deleted inode, so a write to one needs no log entry.
         let is_allowed = !call.is_write()
@@ -94,7 +94,7 @@ pub(super) fn run<S: StateMachine>(
             call.renew_receipt(cx.ids, cx.sessions);
         }
         let before = object.state().outline();
-        let tried = run_once(&mut object, &mut call, remote.unwrap_or(own));
+        let tried = run_once(&mut object, &mut replies, &mut call, remote.unwrap_or(own));
         let list = if call.is_write() { &mut wants } else { &mut wants_of_reads };
         list.extend(object.drain_wants());
         let is_repeat = matches!(tried, Tried::Repeated(_));
@@ -137,6 +137,7 @@ pub(super) fn run<S: StateMachine>(
     while has_blocked.take() & may_unblock.take() {
         queue.offer_each(|call| if call.blocked_by.is_some() { try_call(call) } else { Some(call) });
     }
+    replies.close(&mut object);
     let woken = std::mem::take(&mut object.woken);
     let (changes, _) = object.finish();
     wants.append(&mut wants_of_reads);

@@ -17,7 +17,7 @@ use super::{Change, Lessons, Place, Stamina, attempt_until_done};
 use crate::identity::Permissions;
 use crate::inode::InodeState;
 use crate::item::entry_key;
-use crate::ops::{LOCKED_MAX, Made, Op, Output, Request, RunErrand};
+use crate::ops::{Hold, LOCKED_MAX, Made, Op, Output, Request, RunErrand};
 use crate::permission::Check;
 use crate::{Client, Conflict, Error, Result, Rights};
 
@@ -49,6 +49,11 @@ pub(super) async fn send(client: &Client, dir: InodeId, names: &[Place], mut ord
         answer => answer?,
     };
     born.into_iter().for_each(|inode| client.note_born(inode));
+    if let Some(made) = born.filter(|inode| inode.is_directory()) {
+        // Its creator is about to fill it.
+        let creator = client.clone();
+        client.spawn(async move { _ = creator.apply(made, Hold { recover: false }).await });
+    }
     if unshown.is_empty() {
         return Ok(());
     }

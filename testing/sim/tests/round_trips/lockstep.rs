@@ -348,6 +348,12 @@ impl Lockstep {
         self.servers.iter().fold(Default::default(), |sum, server| sum + server.stats().client.log)
     }
 
+    /// How many transactions anybody has aborted for another.
+    pub(crate) fn count_aborts(&self) -> u64 {
+        let of_servers = self.servers.iter().map(|server| server.stats().client);
+        self.clients.iter().map(Client::stats).chain(of_servers).map(|it| it.transactions_aborted).sum()
+    }
+
     pub(crate) fn index_writes(&self) -> u64 {
         self.servers.iter().map(|server| server.stats().replica.store.index_writes).sum()
     }

@@ -179,12 +179,10 @@ fn abandon_hold(world: &mut Lockstep, name: Bytes) -> Result<()> {
 fn an_abandoned_hold_delays_only_changes_of_its_name_and_is_cleared_away() {
     let mut world = world();
     abandon_hold(&mut world, NAME).unwrap();
-    let aborted =
-        |world: &Lockstep| world.clients.iter().map(|it| it.stats().transactions_aborted).sum::<u64>();
     world.create("other".into());
-    assert!(has_name(&mut world) && aborted(&world) == 0);
+    assert!(has_name(&mut world) && world.count_aborts() == 0);
     let unlink = begin(&mut world, async |client, _| client.unlink(ROOT, NAME).await);
-    assert_eq!((finish(&mut world, unlink), aborted(&world)), (Ok(()), 1));
+    assert_eq!((finish(&mut world, unlink), world.count_aborts()), (Ok(()), 1));
 }
 
 /// A vote that meets the limit on intents does not wait for holds, so they must not be able to fill a directory.

@@ -288,10 +288,7 @@ fn a_look_at_what_the_client_has_just_changed_is_free() {
         };
         cost(&mut world, 1, rename);
         world.pass(2 * DEFER_MAX);
-        let look_at_name = async move |client: Client| client.entry(to.0, &to.1.into()).await.unwrap();
-        assert_eq!(cost(&mut world, 1, look_at_name), FREE);
-        // The file's home has heard only from the directory's.
-        assert_eq!(cost(&mut world, 1, |client| stat(client, to.0, to.1)), ONE_REQUEST);
+        assert_eq!(cost(&mut world, 1, |client| stat(client, to.0, to.1)), FREE);
     }
 }
 

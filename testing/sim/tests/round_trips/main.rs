@@ -149,7 +149,6 @@ fn a_lock_is_not_kept_for_long_after_its_last_use() {
 #[test]
 fn the_lock_of_a_deleted_file_is_given_up_at_once() {
     let mut world = Lockstep::new(Locking::Home);
-    world.clients[0].advise_lock(InodeId::ROOT);
     world.call(0, async |client, _| client.unlink(InodeId::ROOT, NAME).await).0.unwrap();
     world.pass(LEASE_MAX);
     let rounds = world

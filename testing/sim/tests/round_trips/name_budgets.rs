@@ -26,22 +26,22 @@ enum Change {
     MoveDirectory,
 }
 
-/// The syncs in series, round trips and requests before the call returns, and its log entries and requests between homes,
-/// however late. The entries leave out that with which garbage collection deletes a victim.
-type Counts = [usize; 5];
+/// The syncs in series, round trips and requests before the call returns, and its log entries, however late. Those leave out
+/// the entry with which garbage collection deletes a victim.
+type Counts = [usize; 4];
 
 /// The counts with the locks at the homes, and with all of them at the caller.
 const BUDGETS: [(Change, Counts, Counts); 10] = [
-    (Change::Create, [2, 1, 1, 3, 0], [1, 1, 18, 4, 0]),
-    (Change::Mkdir, [2, 1, 1, 3, 2], [1, 2, 24, 4, 0]),
-    (Change::Link, [2, 2, 2, 3, 0], [2, 2, 12, 3, 0]),
-    (Change::Unlink, [2, 1, 1, 3, 0], [1, 1, 12, 4, 0]),
-    (Change::Rmdir, [2, 1, 1, 3, 2], [1, 1, 12, 4, 0]),
-    (Change::RenameWithin, [2, 1, 1, 3, 0], [2, 2, 12, 3, 0]),
-    (Change::ReplaceWithin, [2, 1, 1, 5, 0], [2, 2, 18, 5, 0]),
-    (Change::RenameBetween, [2, 1, 1, 5, 4], [2, 2, 18, 5, 0]),
-    (Change::ReplaceBetween, [2, 1, 1, 7, 4], [2, 2, 24, 7, 0]),
-    (Change::MoveDirectory, [2, 1, 1, 5, 4], [2, 2, 18, 5, 0]),
+    (Change::Create, [1, 2, 3, 4], [1, 1, 18, 4]),
+    (Change::Mkdir, [1, 2, 13, 4], [1, 2, 24, 4]),
+    (Change::Link, [2, 3, 4, 3], [2, 2, 12, 3]),
+    (Change::Unlink, [1, 1, 2, 4], [1, 1, 12, 4]),
+    (Change::Rmdir, [1, 1, 2, 4], [1, 1, 12, 4]),
+    (Change::RenameWithin, [2, 2, 2, 3], [2, 2, 12, 3]),
+    (Change::ReplaceWithin, [2, 2, 3, 5], [2, 2, 18, 5]),
+    (Change::RenameBetween, [2, 2, 3, 5], [2, 2, 18, 5]),
+    (Change::ReplaceBetween, [2, 2, 4, 7], [2, 2, 24, 7]),
+    (Change::MoveDirectory, [2, 2, 3, 5], [2, 2, 18, 5]),
 ];
 
 impl Change {
@@ -106,7 +106,6 @@ fn count(change: Change, locking: Locking) -> Counts {
 
     let entries = |world: &Lockstep| world.of_homes().entries + world.clients[caller].stats().entries;
     let (entries_before, syncs_before, began) = (entries(&world), world.syncs_in_series, world.time.now());
-    let relayed_before = world.of_homes().forwarded;
     let mut rounds =
         world.call(caller, async move |client, _| change.make(client, dirs, found).await.unwrap()).1;
     // The call returns at the start of the last round, and what goes out then is not waited for.
@@ -115,8 +114,7 @@ fn count(change: Change, locking: Locking) -> Counts {
         rounds.concat().into_iter().filter(|kind| !["renew", "return lease"].contains(kind)).count();
     let syncs = world.syncs_in_series - syncs_before;
     world.pass(LEASE_MAX);
-    let relayed = world.of_homes().forwarded - relayed_before;
-    [syncs, rounds.len(), requests, (entries(&world) - entries_before) as usize, relayed as usize]
+    [syncs, rounds.len(), requests, (entries(&world) - entries_before) as usize]
 }
 
 #[test]
@@ -128,12 +126,11 @@ fn each_change_of_a_name_costs_what_the_table_says() {
 }
 
 #[test]
-fn every_change_is_two_syncs_deep_and_making_or_removing_a_file_one_under_the_callers_locks() {
+fn making_or_removing_a_file_is_one_sync_deep_and_a_link_or_a_rename_two() {
     use Change::{Create, Mkdir, Rmdir, Unlink};
     for (change, ..) in BUDGETS {
-        let has_two_deciders = matches!(change, Create | Mkdir | Unlink | Rmdir);
+        let syncs_max = if matches!(change, Create | Mkdir | Unlink | Rmdir) { 1 } else { 2 };
         for locking in [Locking::Home, Locking::Eager] {
-            let syncs_max = if has_two_deciders && locking == Locking::Eager { 1 } else { 2 };
             let [syncs, ..] = count(change, locking);
             assert!(syncs <= syncs_max, "{change:?} with {locking:?} took {syncs} syncs in series");
         }

@@ -242,3 +242,19 @@ fn an_unlink_that_was_aborted_takes_no_credit_for_the_next() {
     world.lost_requests = None;
     assert_eq!(finish(&mut world, unlink), Err(Error::NotFound));
 }
+
+/// Its client can confirm none of the later answers meanwhile.
+#[test]
+fn a_write_that_waits_makes_no_later_entry_larger() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let (client, hold) = (world.clients[0].clone(), intent(&world.clients[0], &[], HoldName(NAME)));
+    let tx = hold.tx;
+    world.call(0, async move |client, _| client.apply(ROOT, Vote::new(hold)).await).0.unwrap();
+    client.clone().spawn(async move { _ = client.apply(ROOT, sixfold_fs::ops::AwaitResolved(tx)).await });
+    let sizes = Vec::from_iter((0..200).map(|_| {
+        world.call(0, async |client, _| client.set_attrs(ROOT, Default::default()).await).0.unwrap();
+        world.last_entry_bytes
+    }));
+    assert_eq!(world.count_aborts(), 0, "the write has stopped waiting");
+    assert!(sizes[199] < sizes[0] + 20, "the entries have grown from {} to {} bytes", sizes[0], sizes[199]);
+}

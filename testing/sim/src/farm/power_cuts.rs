@@ -28,6 +28,7 @@ fn name(file: usize, step: usize) -> Bytes {
 
 /// Goes on until a call fails. Between two moves it also replaces the name that all the mounts want.
 async fn travel(client: Client, dirs: [InodeId; 2], file: usize, journeys: Journeys) -> Result<()> {
+    dirs.into_iter().for_each(|dir| client.note_crowd(dir));
     for step in 0.. {
         let (here, there) = (dirs[step % 2], dirs[(step + 1) % 2]);
         journeys.lock().unwrap()[file].is_in_doubt = true;

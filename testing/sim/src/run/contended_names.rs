@@ -51,6 +51,12 @@ impl Run {
             if self.rng.bool() {
                 self.work_alone()?;
             }
+            // The others send errands only once they have lost a race.
+            for node in self.world.servers()..self.world.nodes() {
+                if let Some(client) = self.world.client(node).filter(|_| !self.rng.one_in(4)) {
+                    self.workload.known[..3].iter().for_each(|dir| client.note_crowd(dir.inode));
+                }
+            }
             self.run_bursts()?;
         }
         self.check_aftermath()

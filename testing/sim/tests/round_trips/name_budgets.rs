@@ -44,6 +44,20 @@ const BUDGETS: [(Change, Counts, Counts); 10] = [
     (Change::MoveDirectory, [2, 2, 3, 5], [2, 2, 18, 5]),
 ];
 
+/// The counts in a crowded directory, whose home drives the change, and the requests between homes.
+const ERRAND_BUDGETS: [(Change, Counts, u64); 10] = [
+    (Change::Create, [2, 1, 1, 3], 0),
+    (Change::Mkdir, [3, 1, 1, 3], 2),
+    (Change::Link, [2, 2, 2, 3], 0),
+    (Change::Unlink, [2, 1, 1, 3], 0),
+    (Change::Rmdir, [2, 1, 1, 3], 0),
+    (Change::RenameWithin, [2, 1, 1, 3], 0),
+    (Change::ReplaceWithin, [2, 1, 1, 5], 0),
+    (Change::RenameBetween, [2, 1, 1, 5], 6),
+    (Change::ReplaceBetween, [2, 1, 1, 7], 6),
+    (Change::MoveDirectory, [2, 1, 1, 5], 6),
+];
+
 impl Change {
     /// The name that the change is about, and the new name if there is one.
     fn places(self, [here, there]: [InodeId; 2]) -> (Place, Option<Place>) {
@@ -77,8 +91,12 @@ fn new_inode(kind: Kind) -> NewInode {
     NewInode { kind, mode: 0o755, uid: 0, gid: 0, device: 0, target: Bytes::new() }
 }
 
-/// Client 0 makes two directories with a few names. With [`Locking::Home`] it then leaves, and client 1 makes the change.
 fn count(change: Change, locking: Locking) -> Counts {
+    count_with_relays(change, locking, false).0
+}
+
+/// Client 0 makes two directories with a few names. With [`Locking::Home`] it then leaves, and client 1 makes the change.
+fn count_with_relays(change: Change, locking: Locking, is_crowded: bool) -> (Counts, u64) {
     let mut world = Lockstep::new(locking);
     let dirs = ["here", "there"].map(|name| world.create_kind(InodeId::ROOT, name.into(), Kind::Directory));
     for (name, kind) in [("directory", Kind::Directory), ("file", Kind::File), ("victim", Kind::File)] {
@@ -106,6 +124,8 @@ fn count(change: Change, locking: Locking) -> Counts {
 
     let entries = |world: &Lockstep| world.of_homes().entries + world.clients[caller].stats().entries;
     let (entries_before, syncs_before, began) = (entries(&world), world.syncs_in_series, world.time.now());
+    dirs.iter().filter(|_| is_crowded).for_each(|dir| world.clients[caller].note_crowd(*dir));
+    let relayed_before = world.of_homes().forwarded;
     let mut rounds =
         world.call(caller, async move |client, _| change.make(client, dirs, found).await.unwrap()).1;
     // The call returns at the start of the last round, and what goes out then is not waited for.
@@ -114,7 +134,8 @@ fn count(change: Change, locking: Locking) -> Counts {
         rounds.concat().into_iter().filter(|kind| !["renew", "return lease"].contains(kind)).count();
     let syncs = world.syncs_in_series - syncs_before;
     world.pass(LEASE_MAX);
-    [syncs, rounds.len(), requests, (entries(&world) - entries_before) as usize]
+    let counts = [syncs, rounds.len(), requests, (entries(&world) - entries_before) as usize];
+    (counts, world.of_homes().forwarded - relayed_before)
 }
 
 #[test]
@@ -123,6 +144,16 @@ fn each_change_of_a_name_costs_what_the_table_says() {
         BUDGETS.map(|(change, ..)| (change, count(change, Locking::Home), count(change, Locking::Eager)));
 
     assert_eq!(counted, BUDGETS);
+}
+
+#[test]
+fn each_errand_costs_what_its_table_says() {
+    let counted = ERRAND_BUDGETS.map(|(change, ..)| {
+        let (counts, relayed) = count_with_relays(change, Locking::Home, true);
+        (change, counts, relayed)
+    });
+
+    assert_eq!(counted, ERRAND_BUDGETS);
 }
 
 #[test]

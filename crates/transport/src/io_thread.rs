@@ -6,11 +6,12 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use mio::{Events, Poll, Token, Waker};
+use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use sixfold_machine::{Action, Event, LinkId};
 
 use crate::links::{Admitted, Link, Links};
+use crate::readiness::Ready;
 use crate::{Fault, Policy};
 
 const WAKER: Token = Token(usize::MAX);
@@ -98,10 +99,10 @@ impl<P: Policy> IoThread<P> {
     }
 
     /// Runs the queued commands, and gives each socket that is ready one turn.
-    pub(crate) fn receive(&self, ready: &Events) -> Received<P> {
+    pub(crate) fn receive(&self, ready: &Ready) -> Received<P> {
         self.is_woken.store(false, Ordering::Release);
         let links = &mut *self.links.lock();
-        ready.iter().filter(|event| event.token() != WAKER).for_each(|event| links.handle_ready(event));
+        ready.iter().for_each(|(&token, &readiness)| links.handle_ready(token, readiness));
         self.run_on(links);
         let (misplaced, mut events) = (links.readable_if(!self.is_for_streams), Vec::new());
         let has_more = links.receive(&mut |event| events.push(event));

@@ -34,6 +34,7 @@ mod pipe;
 mod policy;
 mod pool;
 mod read_ahead;
+mod readiness;
 mod runtime;
 mod system;
 mod timing;

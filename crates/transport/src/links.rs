@@ -28,6 +28,7 @@ use crate::peer_limits::Share;
 use crate::pipe::Pipe;
 use crate::policy::{Reply, ServerId};
 use crate::read_ahead::ReadAhead;
+use crate::readiness::Readiness;
 use crate::timing::{RECEIVING_EVERY, SILENT_TICKS_MAX};
 use crate::{Channel, Fault, Incoming, Outgoing, Policy};
 
@@ -135,10 +136,10 @@ impl<P: Policy> Links<P> {
     }
 
     /// Notes that a socket is ready.
-    pub(crate) fn handle_ready(&mut self, event: &mio::event::Event) {
-        let id = LinkId(event.token().0 as u64);
+    pub(crate) fn handle_ready(&mut self, token: Token, readiness: Readiness) {
+        let id = LinkId(token.0 as u64);
         let Some(link) = self.links.get_mut(&id) else { return };
-        if link.pipe.handle_ready(event) && !std::mem::replace(&mut link.in_readable, true) {
+        if link.pipe.handle_ready(readiness) && !std::mem::replace(&mut link.in_readable, true) {
             self.readable.push_back(id);
         }
         if !link.pipe.is_flushed() {

@@ -15,6 +15,7 @@ use socket2::SockRef;
 
 use crate::frame::Outbox;
 use crate::peer_limits::Share;
+use crate::readiness::Readiness;
 use crate::system::is_retransmitting;
 use crate::{Channel, FRAME_BYTES_MAX, Fault};
 
@@ -106,10 +107,10 @@ impl Pipe {
     }
 
     /// Notes what the socket is ready for, and returns whether there is something to receive.
-    pub(crate) fn handle_ready(&mut self, event: &mio::event::Event) -> bool {
-        self.is_full &= !event.is_writable();
-        self.is_ending |= event.is_read_closed() || event.is_error();
-        self.is_ending || event.is_readable()
+    pub(crate) fn handle_ready(&mut self, readiness: Readiness) -> bool {
+        self.is_full &= !readiness.is_writable;
+        self.is_ending |= readiness.is_ending;
+        self.is_ending || readiness.is_readable
     }
 
     /// Reads once, delivers every whole frame, and returns whether the pipe needs another turn.

@@ -6,11 +6,12 @@
 
 use std::sync::{Arc, Weak};
 
-use mio::{Events, Token};
+use mio::Token;
 use parking_lot::Mutex;
 use sixfold_machine::hash::HashMap;
 
 use crate::channel::{Channel, TURN_BYTES};
+use crate::readiness::Ready;
 
 /// The channels that have lately brought large messages.
 pub(crate) struct ReadAhead {
@@ -28,10 +29,10 @@ impl ReadAhead {
     }
 
     /// Reads up to the end of a frame from each channel that is about to have a turn.
-    pub(crate) fn read(&mut self, ready: &Events) {
+    pub(crate) fn read(&mut self, ready: &Ready) {
         self.channels.retain(|&token, channel| {
             let Some(channel) = channel.upgrade() else { return false };
-            let is_ready = ready.iter().any(|event| event.token() == token && event.is_readable());
+            let is_ready = ready.get(&token).is_some_and(|readiness| readiness.is_readable);
             if is_ready || channel.lock().has_more() {
                 // The channel is unlocked between reads, so that a thread with something to send need not wait long.
                 while channel.lock().read_ahead(&mut self.scratch) {}

@@ -81,9 +81,9 @@ impl ServerState {
             (&mut lineage.receipts, self.sessions.hello(link).filter(may_expect))
         {
             let ledger = self.store.ledger();
-            let borrowed = ledger.lacks_any(&hello.borrowed);
+            let borrowed = ledger.lacked(&hello.borrowed);
             match ledger.receipts_of(hello.client).and_then(|own| Ok((own, borrowed?))) {
-                Ok(found) => (*receipts, lineage.lacks_borrowed) = found,
+                Ok(found) => (*receipts, lineage.lacked_borrowed) = found,
                 Err(error) => (self.failure, lineage.receipts) = (Some(error), None),
             }
         }
@@ -130,6 +130,7 @@ impl ServerState {
         self.review_participation();
         self.peering.review_dispute();
         self.peering.review_accusations(&self.store);
+        self.peering.note_arrears(self.audit.stops_mounts());
         self.peering.review_admission(self.now);
         let admission = self.peering.admission_for_mounts();
         if admission == std::mem::replace(&mut self.admission, admission) {

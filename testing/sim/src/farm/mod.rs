@@ -38,6 +38,7 @@ mod slowest_call;
 mod split_sets;
 mod streams;
 mod unsound_fifth;
+mod waves;
 
 use std::time::Duration;
 

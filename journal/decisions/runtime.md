@@ -35,7 +35,7 @@ Log syncs have their own pool of threads. With one shared pool, enough slow read
 limit, and a sync would wait behind them.
 
 That is the first design. A server's connections to its clients have since moved out from under the mutex, into
-[lanes](../../crates/transport/src/io_thread.rs).
+[lanes](../../crates/transport/src/io_station.rs).
 
 ## What it costs
 

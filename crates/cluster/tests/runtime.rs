@@ -137,7 +137,7 @@ fn a_client_that_starts_and_stops_streaming_loses_no_message_either_way() {
     let client = Node::client(&address);
     let link = server.next_caller();
     let request = |serial| Request::Inode(InodeId(serial << 12), InodeRequest::Committed(Version::ZERO));
-    // Two quiet seconds send it back to its first I/O thread, so each round moves it there and back.
+    // Two quiet seconds send it back to its first I/O station, so each round moves it there and back.
     for _ in 0..2 {
         // Inode 0 is a counter, about which a client may say no such thing.
         let (began, mut first) = (SystemClock.now(), 1);
@@ -705,6 +705,17 @@ fn each_client_gets_the_delegates_messages_in_order_whichever_threads_run_it() {
             });
         }
     });
+}
+
+#[test]
+fn another_servers_request_can_be_for_the_delegate() {
+    let puppet = |events| Puppet { events, orders: Vec::new() };
+    let ((listener, address), (events, heard)) = (port(), channel());
+    let server = ServerIo::new(listener).delegate(puppet(events), |_| true);
+    let _running =
+        server.start(puppet(channel().0), &access(volume(&address), Role::Server(SERVER))).unwrap();
+    let _peer = Node::caller(&access(volume(&address), Role::Server(ServerId(1))));
+    assert!(matches!(heard.recv_timeout(PATIENCE), Ok(Event::Request(_, Request::Goodbye))));
 }
 
 #[test]

@@ -13,19 +13,21 @@
 //! | `pipe`, `peer_limits`, `credit` | A channel never blocks, and its buffers are bounded |
 //! | `links` | One thread's connections turn frames into events, and actions into frames |
 //! | `loopback` | A server's own machines reach it through queues in memory |
-//! | `read_ahead`, `io_thread`, `io_threads` | Reading, writing and encryption happen outside the machine's mutex |
-//! | `runtime` | The threads and the mutex that run the machine |
+//! | `read_ahead`, `io_station`, `io_stations` | Reading, writing and encryption happen outside the machine's mutex |
+//! | `readiness`, `crew` | As few threads as keep up wait for the sockets, and do the work |
+//! | `runtime` | The mutex that guards the machine, and what runs it |
 
 mod acceptor;
 mod addresses;
 mod channel;
 mod credit;
+mod crew;
 mod endpoint;
 mod fault;
 mod frame;
 mod handshake;
-mod io_thread;
-mod io_threads;
+mod io_station;
+mod io_stations;
 mod links;
 mod loopback;
 mod memory;

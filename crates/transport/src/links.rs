@@ -1,4 +1,4 @@
-//! The connections, or **links**, that one thread serves. They carry out a machine's actions, and give it events.
+//! The connections, or **links**, that one station serves. They carry out a machine's actions, and give it events.
 //!
 //! Links with something to read take turns, so a busy link cannot starve the others. Messages are queued during a
 //! batch, and leave in one write for each link.
@@ -23,7 +23,7 @@ use self::bulk::Bulk;
 use self::standby::Standbys;
 use crate::channel::TURN_BYTES;
 use crate::credit::Credit;
-use crate::io_thread::admitted_by;
+use crate::io_station::admitted_by;
 use crate::peer_limits::Share;
 use crate::pipe::Pipe;
 use crate::policy::{Reply, ServerId};
@@ -101,7 +101,7 @@ pub(crate) struct Links<P: Policy> {
     unflushed: Vec<LinkId>,
     /// An event for each link that has failed, until the machine is given it.
     ended: Vec<Event<P::Messages>>,
-    /// The callers' links that have failed, whether or not the machine had heard of them. Only an I/O thread keeps this.
+    /// The callers' links that have failed, whether or not the machine had heard of them. Only an I/O station keeps this.
     failed: Vec<LinkId>,
 }
 
@@ -363,7 +363,7 @@ impl<P: Policy> Links<P> {
         self.readable.iter().copied().filter(fits).collect()
     }
 
-    /// Gives up a link to another thread. This must come between its turns, because a whole frame that was left in
+    /// Gives up a link to another station. This must come between its turns, because a whole frame that was left in
     /// its inbox would wait there until more bytes arrived.
     pub(crate) fn hand_over(&mut self, id: LinkId) -> Option<Link<P>> {
         self.links.get(&id)?.pipe.deregister(&self.registry).ok()?;
@@ -371,12 +371,12 @@ impl<P: Policy> Links<P> {
         self.links.remove(&id)
     }
 
-    /// Takes on a link that another thread has handed over.
+    /// Takes on a link that another station has handed over.
     pub(crate) fn take_over(&mut self, id: LinkId, link: Link<P>) {
         let registered = link.pipe.register(&self.registry, token(id));
         self.links.insert(id, Link { in_readable: false, in_unflushed: false, ..link });
         match registered {
-            // The membership may have changed while neither thread had the link, and its peer may be revoked now.
+            // The membership may have changed while neither station had the link, and its peer may be revoked now.
             Ok(()) => self.greet(id),
             Err(error) => self.fail(id, &error.into()),
         }

@@ -6,7 +6,7 @@
 //! a server must not accept a log entry from its own machine that its five peers ignore.
 //!
 //! A machine touches a queue while it holds its own mutex, and nothing is locked while a queue is. The
-//! [runtime](crate::runtime) runs the receiver only after it has unlocked the sender. So no thread ever holds both
+//! receiver is only [marked](crate::crew) as due, and runs in a turn of its own. So no thread ever holds both
 //! machines' mutexes, and neither machine waits for the other.
 
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use crate::{Fault, Policy};
 /// behind them count towards [`UNSENT_BYTES_MAX`].
 const UNMEASURED_MAX: usize = 256;
 
-/// One of a server's two machines.
+/// One of a server's two machines. As a number, it is that machine's station.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Side {
     Main,
@@ -33,7 +33,7 @@ impl Side {
     const BOTH: [Self; 2] = [Self::Main, Self::Delegate];
 
     /// The ids of this side's connections follow this one. They are above those of the main machine's sockets, and
-    /// below those of the I/O threads.
+    /// below those of the I/O stations.
     fn link_before_first(self) -> LinkId {
         LinkId((self as u64 + 1) << 46)
     }
@@ -48,12 +48,8 @@ impl Due {
         self.0[side as usize] = true;
     }
 
-    pub(crate) fn extend(&mut self, other: Self) {
-        Side::BOTH.into_iter().filter(|&side| other.0[side as usize]).for_each(|side| self.add(side));
-    }
-
-    pub(crate) fn pop(&mut self) -> Option<Side> {
-        Side::BOTH.into_iter().find(|&side| std::mem::take(&mut self.0[side as usize]))
+    pub(crate) fn sides(self) -> impl Iterator<Item = Side> {
+        Side::BOTH.into_iter().filter(move |&side| self.0[side as usize])
     }
 }
 
@@ -129,10 +125,6 @@ impl<P: Policy> Loopback<P> {
             callers: [None, None],
             due: Due::default(),
         })
-    }
-
-    pub(crate) fn side(&self) -> Side {
-        self.side
     }
 
     /// Carries out an action that concerns a connection in memory, or else gives the action back.

@@ -82,7 +82,7 @@ impl Share {
         self.update_total(before, bytes)
     }
 
-    /// Most calls change nothing, and so do not contend for the count that the I/O threads share.
+    /// Most calls change nothing, and so do not contend for the count that the I/O stations share.
     fn update_total(&self, before: usize, now: usize) -> Result<(), Fault> {
         if now < before {
             self.total.fetch_sub(before - now, Ordering::Relaxed);

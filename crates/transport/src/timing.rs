@@ -24,6 +24,13 @@ pub(crate) const BULK_SILENT_TICKS_MAX: u8 = 2;
 /// wait for any packet that is lost. With a shorter timeout, a delayed acknowledgement would pass for a loss.
 pub(crate) const RETRANSMIT_MIN: Duration = Duration::from_millis(50);
 
+/// A worker that takes this long over one sweep gets help. Until then, a busier server only has larger batches.
+pub(crate) const LONG_SWEEP: Duration = Duration::from_micros(500);
+
+/// How often the watchdog looks at a crew that is busy, and at one that is idle.
+pub(crate) const WATCH_EVERY_MIN: Duration = Duration::from_millis(1);
+pub(crate) const WATCH_EVERY_MAX: Duration = Duration::from_millis(32);
+
 /// How often a thread that waits for a runtime to stop or to flush looks again.
 pub(crate) const RECHECK_EVERY: Duration = Duration::from_millis(1);
 

@@ -1,16 +1,19 @@
-//! What a server needs besides a client's runtime: an acceptor, I/O threads, and perhaps a second machine.
+//! What a server needs besides a client's runtime: an acceptor, I/O stations, and perhaps a second machine.
 //!
-//! Callers prove who they are at the [`acceptor`]. Clients then go to the [I/O threads](crate::io_threads), which give
-//! each request either to the server's main machine or to its **delegate**. The delegate has a runtime and a mutex of
-//! its own, so its requests do not wait while the main machine is busy. Both reply on the same links, and both reach
+//! Callers prove who they are at the [`acceptor`]. They then go to the [I/O stations](crate::io_stations), which give
+//! each request either to the server's main machine or to its **delegate**. The delegate is a station of its own, so
+//! its requests go on while the main machine is blocked. Both reply on the same links, and both reach
 //! the main machine [in memory](crate::loopback) when they call their own server.
+//!
+//! One sweep of the [crew](crate::crew) reads the callers' sockets, runs the delegate, and runs the main machine. The next
+//! begins by writing their replies, once to each socket.
 //!
 //! # The order of messages
 //!
 //! **A client gets the delegate's messages in the order in which the delegate sent them, with no gap,** until its
 //! connection ends. So it does the main machine's, and each machine gets that client's requests in order. A machine
-//! posts its replies to the link's I/O thread before its mutex is unlocked, so no later run can overtake them.
-//! [`IoThreads::route`] keeps that order from there on.
+//! posts its replies to the link's I/O station before its mutex is unlocked, so no later run can overtake them.
+//! [`IoStations::route`] keeps that order from there on.
 //!
 //! There is no order between the two machines. A request for the delegate may overtake an earlier one for the main machine.
 
@@ -20,11 +23,13 @@ use std::sync::Arc;
 
 use sixfold_machine::{Instant, Machine};
 
+use super::Runtime;
 use super::node::OnAdopt;
-use super::{Receivers, Runtime, spawn_poller};
-use crate::io_threads::IoThreads;
-use crate::loopback::Loopback;
+use crate::io_station::FIRST_IO_STATION;
+use crate::io_stations::IoStations;
+use crate::loopback::{Loopback, Side};
 use crate::policy::{Action, Event};
+use crate::readiness::Ready;
 use crate::{Policy, acceptor};
 
 /// Starts a machine that others call.
@@ -35,7 +40,7 @@ pub struct ServerIo<P: Policy> {
     on_adopt: OnAdopt<P>,
 }
 
-struct Delegate<P: Policy>(Box<dyn Machine<P::Messages>>);
+pub(super) struct Delegate<P: Policy>(Box<dyn Machine<P::Messages>>);
 
 impl<P: Policy> ServerIo<P> {
     /// A server that answers on `listener`.
@@ -43,7 +48,7 @@ impl<P: Policy> ServerIo<P> {
         Self { listener, delegate: None, is_for_delegate: |_| false, on_adopt: Box::new(|_| ()) }
     }
 
-    /// Runs a second machine, which gets the clients' events that it `wants` in place of the main machine.
+    /// Runs a second machine, which gets the callers' events that it `wants` in place of the main machine.
     pub fn delegate(
         self,
         machine: impl Machine<P::Messages> + 'static,
@@ -64,39 +69,37 @@ impl<P: Policy> ServerIo<P> {
         policy: &P,
     ) -> io::Result<Runtime<M, P>> {
         let Self { listener, delegate, is_for_delegate, on_adopt } = self;
-        let (io_threads, polls) = IoThreads::new(policy)?;
-        let io_threads = Arc::new(io_threads);
+        let (io_stations, crew) = IoStations::new(policy)?;
+        let stations = (crew, Arc::new(io_stations));
         let [main_end, delegate_end] =
             policy.own_id().map_or([None, None], |id| Loopback::pair(id).map(Some));
-        let receivers = Arc::<Receivers>::default();
-        let runtime = Runtime::new(machine, policy, io_threads.clone(), main_end, receivers.clone())?;
-        let new = |machine| Runtime::new(machine, policy, io_threads.clone(), delegate_end, receivers);
+        let new =
+            |machine| Runtime::new(machine, policy, stations.clone(), (Side::Delegate, delegate_end), None);
         let delegate = delegate.map(new).transpose()?;
+        let runtime = Runtime::new(machine, policy, stations, (Side::Main, main_end), delegate)?;
 
-        for (index, poll) in polls.into_iter().enumerate() {
-            let (io_threads, main, delegate) =
-                (io_threads.clone(), Arc::downgrade(&runtime.0), delegate.clone());
-            spawn_poller("io", poll, move |ready| {
-                let main = Runtime(main.upgrade()?);
-                Some(io_threads.serve(index, ready, |mut events, bytes, announced| {
-                    if let Some(delegate) = &delegate {
-                        feed(
-                            delegate,
-                            index,
-                            events.extract_if(.., |event| is_for_delegate(event)).collect(),
-                            bytes,
-                            None,
-                        );
-                    }
-                    feed(&main, index, events, bytes, announced);
-                }))
+        let main = Arc::downgrade(&runtime.0);
+        runtime.0.crew.start("worker", move |station, ready| {
+            main.upgrade().map(Runtime).is_some_and(|main| match station.checked_sub(FIRST_IO_STATION) {
+                Some(index) => main.serve_callers(index, ready, is_for_delegate),
+                None if station == Side::Main as usize => main.take_turn(ready),
+                None => main.0.delegate.as_ref().is_some_and(|delegate| delegate.take_turn(ready)),
+            })
+        })?;
+        for (index, crew) in runtime.0.io_stations.for_streams() {
+            let main = Arc::downgrade(&runtime.0);
+            crew.start("stream-io", move |_, ready| {
+                let Some(main) = main.upgrade().map(Runtime) else { return false };
+                let has_more = main.serve_callers(index, ready, is_for_delegate);
+                main.0.crew.help();
+                has_more
             })?;
         }
 
         let main = Arc::downgrade(&runtime.0);
         let admit = move |channel, address| {
             if let Some(main) = main.upgrade().map(Runtime) {
-                main.visit(None, |node| node.admit(channel, address));
+                main.visit(|node| node.admit(channel, address));
             }
         };
         // The node is locked before the acceptor starts, so that no caller is admitted until `on_adopt` is in place.
@@ -104,24 +107,30 @@ impl<P: Policy> ServerIo<P> {
         node.serve(acceptor::start(listener, policy.endpoint().clone(), admit)?, on_adopt);
         drop(node);
         runtime.with(|_| ());
-        delegate.inspect(|delegate| delegate.with(|_| ()));
+        runtime.0.delegate.iter().for_each(|delegate| delegate.with(|_| ()));
         Ok(runtime)
     }
 }
 
-/// Gives a machine what the I/O thread `index` has received for it, which takes at most about `bytes`.
-fn feed<M: Machine<P::Messages> + 'static, P: Policy>(
-    runtime: &Runtime<M, P>,
-    index: usize,
-    events: Vec<Event<P>>,
-    bytes: usize,
-    announced: Option<P>,
-) {
-    if !events.is_empty() || announced.is_some() {
-        runtime.visit_or_leave(Some(index), bytes, move |node| {
-            events.into_iter().for_each(|event| node.machine().handle(event));
-            announced.into_iter().for_each(|policy| node.adopt(policy));
-        });
+impl<M: Machine<P::Messages> + 'static, P: Policy> Runtime<M, P> {
+    /// Takes a turn at the I/O station `index`. Returns whether it needs another at once.
+    fn serve_callers(&self, index: usize, ready: &Ready, is_for_delegate: fn(&Event<P>) -> bool) -> bool {
+        self.0.io_stations.serve(index, ready, |mut events, bytes, announced| {
+            if let Some(delegate) = &self.0.delegate {
+                delegate.feed(events.extract_if(.., |event| is_for_delegate(event)).collect(), bytes, None);
+            }
+            self.feed(events, bytes, announced);
+        })
+    }
+
+    /// Leaves the machine what has been received for it, which takes at most about `bytes`.
+    fn feed(&self, events: Vec<Event<P>>, bytes: usize, announced: Option<P>) {
+        if !events.is_empty() || announced.is_some() {
+            self.leave(bytes, move |node| {
+                events.into_iter().for_each(|event| node.machine().handle(event));
+                announced.into_iter().for_each(|policy| node.adopt(policy));
+            });
+        }
     }
 }
 

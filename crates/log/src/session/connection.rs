@@ -63,10 +63,9 @@ impl Sessions {
         self.act(Action::Reply(link, reply));
     }
 
-    /// Empties the outbox into `outgoing`, and returns when [`run`](Self::run) is next due.
+    /// Moves to `outgoing` all that need not wait for a [wave](super::waves), and returns when to run next.
     pub(crate) fn flush(&mut self, outgoing: &mut Vec<Outgoing>) -> Instant {
-        outgoing.append(&mut self.outbox);
-        self.wake_at
+        self.send_wave(outgoing).map_or(self.wake_at, |next| next.min(self.wake_at))
     }
 
     /// Notes a message, which shows that the server is alive. Returns it if it concerns others too.

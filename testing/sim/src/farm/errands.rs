@@ -16,8 +16,8 @@ use crate::world::{Flaw, NodeId, Stop};
 const NAME: Bytes = Bytes::from_static(b"name");
 /// A fault strikes at one of so many moments, which cover a whole call.
 const MOMENTS: u64 = 16;
-/// Each end of a connection adds this. The plan's own delays have a long tail, which holds up all that follows on a busy one.
-const DISTANCE: Flaw = Flaw::Delay(Duration::from_micros(500));
+/// Each way. The plan's own delays have a long tail, which holds up all that follows on a busy one.
+const DISTANCE: Flaw = Flaw::Delay(Duration::from_micros(1000));
 const MOMENT: Duration = Duration::from_micros(500);
 
 fn home_of(dir: InodeId) -> NodeId {

@@ -41,6 +41,7 @@ mod split_sets;
 mod streams;
 mod turns;
 mod unsound_fifth;
+mod waves;
 
 use std::time::Duration;
 

@@ -180,12 +180,10 @@ fn abandon_hold(world: &mut Lockstep, name: Bytes) -> Result<()> {
 fn an_abandoned_hold_delays_only_changes_of_its_name_and_is_cleared_away() {
     let mut world = world();
     abandon_hold(&mut world, NAME).unwrap();
-    let aborted =
-        |world: &Lockstep| world.clients.iter().map(|it| it.stats().transactions_aborted).sum::<u64>();
     world.create("other".into());
-    assert!(has_name(&mut world) && aborted(&world) == 0);
+    assert!(has_name(&mut world) && world.count_aborts() == 0);
     let unlink = begin(&mut world, async |client, _| client.unlink(ROOT, NAME).await);
-    assert_eq!((finish(&mut world, unlink), aborted(&world)), (Ok(()), 1));
+    assert_eq!((finish(&mut world, unlink), world.count_aborts()), (Ok(()), 1));
 }
 
 /// A vote that meets the limit on intents does not wait for holds, so they must not be able to fill a directory.
@@ -242,4 +240,20 @@ fn an_unlink_that_was_aborted_takes_no_credit_for_the_next() {
     delete_file(&mut world);
     world.lost_requests = None;
     assert_eq!(finish(&mut world, unlink), Err(Error::NotFound));
+}
+
+/// Its client can confirm none of the later answers meanwhile.
+#[test]
+fn a_write_that_waits_makes_no_later_entry_larger() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let (client, hold) = (world.clients[0].clone(), intent(&world.clients[0], &[], HoldName(NAME)));
+    let tx = hold.tx;
+    world.call(0, async move |client, _| client.apply(ROOT, Vote::new(hold)).await).0.unwrap();
+    client.clone().spawn(async move { _ = client.apply(ROOT, sixfold_fs::ops::AwaitResolved(tx)).await });
+    let sizes = Vec::from_iter((0..200).map(|_| {
+        world.call(0, async |client, _| client.set_attrs(ROOT, Default::default()).await).0.unwrap();
+        world.last_entry_bytes
+    }));
+    assert_eq!(world.count_aborts(), 0, "the write has stopped waiting");
+    assert!(sizes[199] < sizes[0] + 20, "the entries have grown from {} to {} bytes", sizes[0], sizes[199]);
 }

@@ -135,7 +135,7 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | other-pid-namespace | no bug | [Unsupported](../decisions/kernel-modes.md), and the log has the cure |
 | hard-wait-any-signal | fixed | [A routine signal no longer ends it](../bugs/file-locks/admitted-limits.md) |
 | unknown-outcome | listed | [`deleted-answer`](../../docs/known-issues.md#false-errors) |
-| far-directory-move | listed | [`far-directory-move`](../../docs/known-issues.md#false-errors) |
+| far-directory-move | listed | `far-directory-move`, since [fixed](../decisions/errands.md) |
 | move-under-a-doubt | no bug | The new path depends on a set that is down, and [to guess could make a loop](../bugs/names/crossing-moves.md) |
 | false-enospc | listed | [`false-enospc`](../../docs/known-issues.md#false-errors), and [`spent-reserve`](../../docs/known-issues.md#false-errors) |
 | early-erofs | listed | [`early-erofs`](../../docs/known-issues.md#false-errors) |
@@ -159,7 +159,7 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | slow-server-waits | listed | [`far-fifth`](../../docs/known-issues.md#long-waits), and [`limping-in-a-busy-set`](../../docs/known-issues.md#long-waits) |
 | dead-mapper | listed | [`dead-mapper`](../../docs/known-issues.md#long-waits) |
 | large-mapping-recall | listed | [`large-mapping-recall`](../../docs/known-issues.md#long-waits) |
-| slow-link-holder | listed | [`slow-link-holder`](../../docs/known-issues.md#long-waits), and [`far-directory-move`](../../docs/known-issues.md#false-errors) |
+| slow-link-holder | listed | [`slow-link-holder`](../../docs/known-issues.md#long-waits), and `far-directory-move`, since [fixed](../decisions/errands.md) |
 | contended-name | not reproduced | [Forty rivals stayed under 1 s](../bugs/log/admitted-waits-and-errors.md) |
 | restart-waits | listed | [Narrowed](../bugs/log/lost-home-leaves-no-slack.md). On busy machines it is part of [`farm-jam`](../../docs/known-issues.md#long-waits) |
 | paused-server-stall | open, untried | Each was seen once, on much older code: [the stall](stalls.md), and [the wait behind cut links](random-histories.md) |

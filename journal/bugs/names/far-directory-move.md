@@ -25,3 +25,6 @@ each names the next guess. And a call that has twice been aborted after a second
 **Cost.** Whoever needs a name that such a call is moving waits for it, and for 4 s if its machine has died. A call that needs more than that between its votes still fails.
 
 **Tests.** `a_far_mount_moves_a_directory_into_a_busy_tree`, its neighbour, and `a_move_into_a_deep_tree_commits_over_a_slow_network`, all in the simulator.
+
+**Later.** At 900 ms the move still failed. A rename that has been aborted for its slowness now goes to the directory's home, as [an errand](../../decisions/errands.md).
+`a_mount_that_is_most_of_a_second_away_moves_a_directory_into_a_busy_tree` is the test.

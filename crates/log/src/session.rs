@@ -21,7 +21,6 @@ mod rollbacks;
 mod silence;
 mod stopped_clock;
 mod surrender;
-mod waves;
 mod window;
 mod write_credit;
 
@@ -49,7 +48,6 @@ use self::presence::Presence;
 use self::rollbacks::Rollbacks;
 use self::stopped_clock::StoppedClock;
 use self::surrender::Releases;
-use self::waves::Waves;
 use self::window::Window;
 use self::write_credit::WriteCredit;
 pub(crate) use self::write_credit::{FREE_WRITE_BYTES, Spent};
@@ -241,7 +239,6 @@ pub(crate) struct Sessions {
     turns: Turns,
     write_credit: BTreeMap<(SetId, Class), WriteCredit>,
     outbox: Vec<Outgoing>,
-    waves: Waves,
 }
 
 impl std::ops::Index<ServerId> for Sessions {
@@ -270,7 +267,6 @@ impl Sessions {
             turns: Turns::default(),
             write_credit: BTreeMap::new(),
             outbox: Vec::new(),
-            waves: Waves::default(),
         }
     }
 

@@ -63,9 +63,10 @@ impl Sessions {
         self.act(Action::Reply(link, reply));
     }
 
-    /// Moves to `outgoing` all that need not wait for a [wave](super::waves), and returns when to run next.
+    /// Empties the outbox into `outgoing`, and returns when [`run`](Self::run) is next due.
     pub(crate) fn flush(&mut self, outgoing: &mut Vec<Outgoing>) -> Instant {
-        self.send_wave(outgoing).map_or(self.wake_at, |next| next.min(self.wake_at))
+        outgoing.append(&mut self.outbox);
+        self.wake_at
     }
 
     /// Notes a message, which shows that the server is alive. Returns it if it concerns others too.

@@ -38,7 +38,6 @@ mod slowest_call;
 mod split_sets;
 mod streams;
 mod unsound_fifth;
-mod waves;
 
 use std::time::Duration;
 

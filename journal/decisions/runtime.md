@@ -34,8 +34,7 @@ An async runtime with a task for each connection would put a channel between the
 Log syncs have their own pool of threads. With one shared pool, enough slow reads would fill it whatever its
 limit, and a sync would wait behind them.
 
-That is the first design. A server's connections to its clients have since moved out from under the mutex, into
-[lanes](../../crates/transport/src/io_station.rs).
+That is the first design, and still a client's. A server now has [a crew](crew.md).
 
 ## What it costs
 

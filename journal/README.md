@@ -23,6 +23,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [confined-mounts](decisions/confined-mounts.md) | Mounting a subfolder, and squashing root | current |
 | [credentials](decisions/credentials.md) | Credentials, and a description that spreads by itself | current |
 | [credits](decisions/credits.md) | Credits for reads and for forwarded calls, and a connection for bulk | current |
+| [crew](decisions/crew.md) | A server runs on one thread until it falls behind | current |
 | [cuts-under-the-lease](decisions/cuts-under-the-lease.md) | A cut outside a turn takes the lease | current |
 | [dead-relays](decisions/dead-relays.md) | A dead client's write that lands late | current |
 | [disputed-commits](decisions/disputed-commits.md) | Keeping a disputed commit aside | superseded |

@@ -14,6 +14,7 @@ mod holds;
 mod lines;
 mod outage;
 mod pause;
+mod vote_slots;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,6 +37,7 @@ use self::holds::Holds;
 use self::lines::Lines;
 use self::outage::LastRefusal;
 pub(crate) use self::pause::Pause;
+use self::vote_slots::VoteSlots;
 use crate::item::{DirEntry, Name};
 use crate::ops::{AwaitResolved, Edit, Heritage, RunErrand, SetName};
 use crate::retries::Retries;
@@ -59,8 +61,7 @@ type FarRecord = (OpId, Vec<SetId>);
 #[derive(Default)]
 pub(crate) struct Coordinator {
     pub(crate) hints: Hints,
-    /// How many vote slots it has used, and those whose records can no longer be asked for.
-    vote_slots: Mutex<(u32, BTreeSet<u32>)>,
+    vote_slots: Mutex<VoteSlots>,
     lines: Lines,
     /// The directories in which this client has met a crowd, and when it last changed each. The oldest come first.
     crowded: Mutex<LinkedHashMap<InodeId, Instant>>,

@@ -66,8 +66,7 @@ impl<'a> Attempt<'a> {
             lessons.rank
         };
         client.coordinator().under_way.lock().insert(tx);
-        let (used, free) = &mut *client.coordinator().vote_slots.lock();
-        let slot = free.pop_first().unwrap_or_else(|| std::mem::replace(used, *used + 1));
+        let slot = client.coordinator().vote_slots.lock().take(client);
         let turn = turn.filter(|turn| turn.is_shared() && transaction.takes_any_victim);
         let (parts, deciders, laid) = Default::default();
         Self {
@@ -580,7 +579,7 @@ impl<'a> Attempt<'a> {
             let is_resolved = match committed {
                 Some(committed) => {
                     if is_planted!("transaction-05-use-a-slot-again-too-soon") {
-                        client.coordinator().vote_slots.lock().1.insert(intent.slot);
+                        client.coordinator().vote_slots.lock().free(intent.slot);
                     }
                     resolve(&client, intent.tx, laid.iter().copied(), committed).await.is_ok()
                 }
@@ -589,10 +588,10 @@ impl<'a> Attempt<'a> {
             // A later record in the slot would make a far voter suspect that its set has lost a resolve.
             let is_far = laid.iter().any(|inode| far_decider(&intent, *inode).is_some());
             if is_resolved || committed == Some(false) && !is_far {
-                client.coordinator().vote_slots.lock().1.insert(intent.slot);
+                client.coordinator().vote_slots.lock().free(intent.slot);
             }
             if !is_resolved && Box::pin(resolve_after_outage(&client, &intent, &laid)).await && is_far {
-                client.coordinator().vote_slots.lock().1.insert(intent.slot);
+                client.coordinator().vote_slots.lock().free(intent.slot);
             }
         });
     }

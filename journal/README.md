@@ -29,6 +29,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [disputed-commits](decisions/disputed-commits.md) | Keeping a disputed commit aside | superseded |
 | [diverged-stores](decisions/diverged-stores.md) | When a diverged store may catch up | current |
 | [encryption](decisions/encryption.md) | Encryption: rustls for the records, and handshakes on other threads | current |
+| [errands](decisions/errands.md) | A crowded directory's home drives its changes | current |
 | [errors-for-guessed-names](decisions/errors-for-guessed-names.md) | An error where the mount guessed about names | current |
 | [exact-sizes](decisions/exact-sizes.md) | Every holder hears of every size | current |
 | [fence](decisions/fence.md) | A fence keeps reads from old sizes, and no size is raised for that | current |
@@ -89,6 +90,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [readers-locks](decisions/readers-locks.md) | File locks for a read-only credential | current |
 | [receipts](decisions/receipts.md) | Receipts | current |
 | [refusing-rings](decisions/refusing-rings.md) | Refusing rings, and the other calls that the mount cannot see | current |
+| [relays](decisions/relays.md) | A home runs one step in its caller's name, and relays the others | current |
 | [renames](decisions/renames.md) | A cheaper rename | current |
 | [replica](decisions/replica.md) | The replica, apart from the server | current |
 | [runtime](decisions/runtime.md) | The runtime: one mutex, and whoever holds it sends | current |

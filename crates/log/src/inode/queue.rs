@@ -302,7 +302,7 @@ impl<S: StateMachine> Queue<S> {
 
     /// Whether this home does not lag, and reaches enough sound servers for a remote caller's call.
     pub(super) fn is_fit_home(&self, cx: &Context, call: &Call<S>) -> bool {
-        !cx.config.host.is_some_and(|host| cx.sessions.lags(host))
+        cx.config.host.is_none_or(|host| !cx.sessions.lags(host))
             && cx.has_quorum(self.inode, call.mode())
             && !cx.sessions.is_refused_leases(self.inode.set(), call.mode())
             && !(call.may_find_sounder_home() && cx.sessions.needs_unsound_server(self.inode.set()))

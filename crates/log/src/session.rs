@@ -390,6 +390,7 @@ mod tests {
                 queue,
                 vouches_for: Duration::ZERO,
                 lacks_peers: false,
+                progress: None,
                 missed: Duration::ZERO,
             }
         };

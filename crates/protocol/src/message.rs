@@ -18,7 +18,7 @@ use crate::generation::Lineage;
 use crate::item::{Key, Page};
 use crate::level::Release;
 use crate::metadata::Metadata;
-use crate::progress::SetProgress;
+use crate::progress::{Progress, SetProgress};
 use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
 use crate::reference::{Audiences, Change, Flags, Notice, Notified};
@@ -388,6 +388,8 @@ pub enum Reply {
         vouches_for: Duration,
         /// It hears too few of its peers, or has too much garbage to collect, to let a silent client's advisory locks lapse in time.
         lacks_peers: bool,
+        /// What [`Reply::Progress`] would say of its store.
+        progress: Option<Progress>,
         /// How far its home's clock is ahead of `clock`, for the time in which that has stood still.
         missed: Duration,
     },

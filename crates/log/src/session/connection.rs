@@ -110,6 +110,7 @@ impl Sessions {
                 queue,
                 vouches_for: _,
                 lacks_peers,
+                progress: _,
                 missed,
             } => {
                 let was_leased = session.is_leased(now);

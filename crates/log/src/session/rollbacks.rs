@@ -105,6 +105,9 @@ impl Sessions {
             ) => {
                 let store = &mut rollbacks.stores[server.slot()];
                 (store.synced, store.reverted_peer) = (Some(Synced { boot, batches }), None);
+                if let Reply::Pong { progress: Some(progress), .. } = *reply {
+                    store.note_progress(progress, is_hosted);
+                }
                 rollbacks.note_synced(server.slot(), Synced { boot, batches });
             }
             _ => return,
@@ -115,10 +118,7 @@ impl Sessions {
     pub(super) fn handle_progress(&mut self, set: SetId, progress: &SetProgress, now: Instant) {
         let rollbacks = &mut self.rollbacks[usize::from(set.0)];
         for (slot, progress) in (0..SET_SIZE).filter_map(|slot| Some((slot, progress[slot]?))) {
-            match self.config.host {
-                Some(_) => rollbacks.stores[slot].progress = Some(progress),
-                None => rollbacks.stores[slot].borrowed.note(progress),
-            }
+            rollbacks.stores[slot].note_progress(progress, self.config.host.is_some());
             rollbacks.note_synced(slot, progress.synced);
         }
         self.review_rollbacks(set, now);
@@ -298,6 +298,10 @@ impl Store {
         }
         remember(&mut self.runs, synced);
         true
+    }
+
+    fn note_progress(&mut self, progress: Progress, is_hosted: bool) {
+        if is_hosted { self.progress = Some(progress) } else { self.borrowed.note(progress) }
     }
 
     fn note_lineage(&mut self, lineage: &Lineage) {

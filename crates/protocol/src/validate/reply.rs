@@ -52,6 +52,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
             queue: _,
             vouches_for,
             lacks_peers: _,
+            progress: _,
             missed: _,
         } => ensure(*vouches_for <= LEASE_MAX, "a vouch is too long").and_then(|()| lease(given)),
         Reply::Lineage(given) => {

@@ -106,7 +106,8 @@ forms! {
         0 Welcome, 1 Rejected(0 reason: String), 2 Evicted,
         3 Pong {
             0 lease: Lease, 1 clock: Instant, 2 ticket: Ticket, 3 disk_time: Duration, 4 sync_age: Duration, 5 batches: u64,
-            6 queue: Duration, 7 vouches_for: Duration, 8 lacks_peers: Sparse<bool>, 9 missed: Sparse<Duration>,
+            6 queue: Duration, 7 vouches_for: Duration, 8 lacks_peers: Sparse<bool>, 9 progress: Option<Progress>,
+            10 missed: Sparse<Duration>,
         },
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),

@@ -102,26 +102,30 @@ impl ServerState {
             queue,
             vouches_for,
             lacks_peers,
+            progress: self.progress(),
             missed: self.missed,
         };
         self.outbox.reply(link, pong);
     }
 
-    /// Empties the outbox. A mount's own receipts cover what the acknowledgements of its log entries rest on.
-    pub(super) fn flush(&mut self, actions: &mut Vec<Action>) {
-        let (slot, mut progress) = (self.peering.id().slot(), SetProgress::default());
-        let chronicle = self.lineage.chronicle.as_ref().filter(|_| self.peering.votes());
-        progress[slot] = chronicle.map(|chronicle| Progress {
-            stint: chronicle.latest()[slot],
+    fn progress(&self) -> Option<Progress> {
+        let chronicle = self.lineage.chronicle.as_ref().filter(|_| self.peering.votes())?;
+        Some(Progress {
+            stint: chronicle.latest()[self.peering.id().slot()],
             synced: Synced { boot: self.lineage.boot, batches: self.store.synced_batches() },
             receipt: self.told.newest_receipt,
-        });
+        })
+    }
+
+    /// Empties the outbox. A mount's own receipts cover what the acknowledgements of its log entries rest on.
+    pub(super) fn flush(&mut self, actions: &mut Vec<Action>) {
+        let mut progress = SetProgress::default();
+        progress[self.peering.id().slot()] = self.progress();
         let needs = |link, reply: &Reply| match reply {
             Reply::Inode(_, InodeReply::Accepted(..)) => self.sessions.host(link).is_some(),
             Reply::Inode(_, InodeReply::Granted(..) | InodeReply::CaughtUp(_) | InodeReply::Notice(..)) => {
                 true
             }
-            Reply::Pong { .. } => self.sessions.is_open(link) && self.sessions.host(link).is_none(),
             _ => false,
         };
         self.informed.pass_on(progress, needs, self.outbox.drain(), actions);

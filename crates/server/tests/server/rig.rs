@@ -148,6 +148,7 @@ impl Rig {
                 Reply::Pong {
                     vouches_for: Duration::ZERO,
                     lacks_peers: false,
+                    progress: None,
                     missed: Duration::ZERO,
                     lease,
                     clock: lease.from,

@@ -10,6 +10,7 @@ mod exhaustion;
 mod flow;
 mod gate;
 mod health;
+mod homes;
 mod laggard;
 mod latency;
 mod leases;
@@ -30,7 +31,7 @@ use std::time::Duration;
 
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::level::{Level, Stage};
-use sixfold_protocol::message::{Participation, Space};
+use sixfold_protocol::message::{Heirs, Participation, Space};
 use sixfold_protocol::timing::{CLIENT_PAUSE_MIN, CUT_OFF_AFTER, surely_within};
 use sixfold_protocol::{
     BootId, ClientId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM, unless_planted,
@@ -125,6 +126,9 @@ pub(crate) struct Session {
     delay: Duration,
     /// The peer that the server finds much slower than the rest.
     lagging: Option<ServerId>,
+    /// The queue at its home by the last pong, and the groups that this home has handed over.
+    home_queue: Option<Duration>,
+    heirs: Heirs,
     /// Why the server last turned this client away.
     rejected: Option<String>,
     space: Option<Space>,
@@ -179,6 +183,11 @@ impl Session {
     /// A time that the clock of the server's home has surely reached, even if it runs 3% slower than ours.
     pub(crate) fn their_time(&self, now: Instant) -> Option<Instant> {
         self.clocks.map(|(theirs, ours)| theirs + surely_within(now - ours))
+    }
+
+    /// What that clock will show when a request arrives that is sent now, and meets no queue.
+    pub(crate) fn due_at(&self, now: Instant) -> Option<Instant> {
+        self.clocks.map(|(theirs, ours)| theirs + (now - ours) + self.latency.distance())
     }
 
     pub(crate) fn latency(&self) -> &Latency {
@@ -391,6 +400,7 @@ mod tests {
                 vouches_for: Duration::ZERO,
                 lacks_peers: false,
                 progress: None,
+                home_queue: None,
                 missed: Duration::ZERO,
             }
         };

@@ -53,6 +53,8 @@ counts! {
     forwards_late,
     /// Operations taken on for other clients.
     executed,
+    /// Groups that a home with a queue has handed over to a peer.
+    groups_handed_over,
     /// Answers that told their client to take the lock.
     locks_advised,
     /// Messages that gave read leases.

@@ -3,7 +3,7 @@
 //! A **session** is one connection. Messages on it arrive in order or it ends, and whatever was
 //! granted in it means nothing in the next.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -279,6 +279,8 @@ pub struct Forward {
     pub park_for: Duration,
     /// The counter of the write's [receipt](crate::ledger), if that is not its id's.
     pub receipt: Option<u64>,
+    /// When the request would arrive if it met no queue, by the home's steady clock.
+    pub due_at: Instant,
 }
 
 /// What became of a [`Forward`].
@@ -390,6 +392,8 @@ pub enum Reply {
         lacks_peers: bool,
         /// What [`Reply::Progress`] would say of its store.
         progress: Option<Progress>,
+        /// How late forwarded calls have been reaching its home, unless that takes no group from a peer.
+        home_queue: Option<Duration>,
         /// How far its home's clock is ahead of `clock`, for the time in which that has stood still.
         missed: Duration,
     },
@@ -418,7 +422,12 @@ pub enum Reply {
     Referenced(u64),
     /// The answers that follow rest on nothing later than this.
     Progress(Box<SetProgress>),
+    /// Replaces the list of the groups that the server's home has handed over.
+    HandsOver(Heirs),
 }
+
+/// By a group's [index](crate::GroupId::index_in_set), the slot of the server that its first home has handed it over to.
+pub type Heirs = BTreeMap<u16, u16>;
 
 /// Whether a server grants locks and accepts log entries. One that does not still answers queries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -133,6 +133,15 @@ pub struct Stats {
     pub store: sixfold_store::Stats,
 }
 
+/// What a server's pongs say for its home.
+#[derive(Clone, Copy, Default)]
+pub struct OfHome {
+    /// How far its clock is ahead of the server's. Forwarded writes have their deadlines on that clock.
+    pub missed: Duration,
+    /// How late forwarded calls have been reaching it, unless it takes no group from a peer.
+    pub queue: Option<Duration>,
+}
+
 /// One server's copies of all its set's logs, with the tasks that heal them.
 pub struct ReplicaServer {
     /// Shared with the healing tasks, which run on the same thread and so never contend for it.
@@ -197,9 +206,9 @@ impl ReplicaServer {
         self.node.lock().handle_pong(peer, sent, ticket);
     }
 
-    /// Notes how long this server's own pings to its set have lately been queued, and how much time its home has `missed`.
-    pub fn note_for_pongs(&mut self, queue: Duration, missed: Duration) {
-        self.node.lock().note_for_pongs(queue, missed);
+    /// Notes how long this server's own pings to its set have lately been queued, and what its home has to say.
+    pub fn note_for_pongs(&mut self, queue: Duration, of_home: OfHome) {
+        self.node.lock().note_for_pongs(queue, of_home);
     }
 
     /// Does all that can be done now, and returns when to run next, or `None` once the store has failed.

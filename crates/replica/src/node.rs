@@ -56,7 +56,7 @@ use crate::sessions::{OpenSessions, Sessions};
 use crate::shard::Shard;
 use crate::surrenders::Surrenders;
 use crate::told::Told;
-use crate::{Config, Result, Stats, operator};
+use crate::{Config, OfHome, Result, Stats, operator};
 
 const NOT_OPEN: &str = "the session is not open";
 const NO_HOME: &str = "a server's own clients use no home";
@@ -83,9 +83,9 @@ pub(crate) struct ServerState {
     shard: Shard,
     room: Room,
     findings: Findings,
-    /// The queueing delay, and the home's missed time, that pongs tell of.
+    /// The queueing delay that pongs tell of, and what they say for the home.
     queue: Duration,
-    missed: Duration,
+    of_home: OfHome,
     surrenders: Surrenders,
     roll_call: RollCall,
     signer: Arc<dyn Signer>,
@@ -126,7 +126,7 @@ impl ServerState {
             room: Room::default(),
             findings: Findings::default(),
             queue: Duration::ZERO,
-            missed: Duration::ZERO,
+            of_home: OfHome::default(),
             surrenders: Surrenders::default(),
             roll_call: RollCall::default(),
             signer,
@@ -369,8 +369,8 @@ impl ServerState {
         }
     }
 
-    pub(crate) fn note_for_pongs(&mut self, queue: Duration, missed: Duration) {
-        (self.queue, self.missed) = (queue, missed);
+    pub(crate) fn note_for_pongs(&mut self, queue: Duration, of_home: OfHome) {
+        (self.queue, self.of_home) = (queue, of_home);
     }
 
     pub(crate) fn drain(&mut self) -> bool {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use sixfold_fs::{Client, ops};
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::hash::HashMap;
@@ -17,8 +18,10 @@ use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::progress::Informed;
 use sixfold_protocol::quota::Usage;
-use sixfold_protocol::{InodeId, Instant, OpId, SetId, unless_planted, wire};
-use sixfold_replica::{Limits, OpenSessions, ReplicaServer};
+use sixfold_protocol::{InodeId, Instant, OpId, ServerId, unless_planted, wire};
+use sixfold_replica::{Limits, OfHome, OpenSessions, ReplicaServer};
+
+use crate::hand_overs::HandOvers;
 
 /// Roughly the memory that the smallest forwarded request takes, if it is the first for its inode.
 const FORWARD_BYTES: usize = 4096;
@@ -59,8 +62,9 @@ pub struct Home {
     client: Client,
     sessions: OpenSessions,
     short_of_grants: Arc<AtomicU64>,
-    /// How far its clock is ahead of the server's. Pongs pass that on, since forwarded writes have their deadlines on this clock.
-    pub(crate) missed_nanos: Arc<AtomicU64>,
+    pub(crate) for_pongs: Arc<Mutex<OfHome>>,
+    slot: usize,
+    hand_overs: HandOvers,
     /// The renewals of read leases that wait for a check of the clock, each with its client's time and its arrival.
     renewals: BTreeMap<LinkId, (Instant, Instant)>,
     refusals: Vec<Action>,
@@ -82,14 +86,16 @@ fn weight(forward: &Forward, request: &ops::Request) -> usize {
 }
 
 impl Home {
-    pub(crate) fn new(client: Client, set: SetId, replica: &ReplicaServer, limits: Limits) -> Self {
-        client.connect(set);
-        let (missed_nanos, renewals, refusals, unanswered, kept, forward_bytes) = Default::default();
+    pub(crate) fn new(client: Client, id: ServerId, replica: &ReplicaServer, limits: Limits) -> Self {
+        client.connect(id.set());
+        let (for_pongs, renewals, refusals, unanswered, kept, forward_bytes) = Default::default();
         Self {
             client,
             sessions: replica.open_sessions(),
             short_of_grants: replica.short_of_grants(),
-            missed_nanos,
+            for_pongs,
+            slot: id.slot(),
+            hand_overs: HandOvers::default(),
             renewals,
             refusals,
             informed: Informed::default(),
@@ -130,6 +136,14 @@ impl Home {
         }
         if self.is_retired {
             return self.refuse(link, inode, forward.serial, Forwarded::Declined { in_doubt: false });
+        }
+        if let Some(news) = self.hand_overs.redirect(link, inode.group()) {
+            self.refusals.push(news);
+            return self.refuse(link, inode, forward.serial, NOT_TAKEN);
+        }
+        // A large request may only have been slow on its client's link.
+        if forward.op.len() < KEPT_BYTES_MIN {
+            self.hand_overs.note_call(inode.group(), self.client.now() - forward.due_at);
         }
         if let Some((Forward { op, .. }, _)) = self.kept.remove(&(link, inode, forward.id)) {
             self.forward_bytes.remove(forward.id.client.credential(), op.len());
@@ -224,12 +238,19 @@ impl Machine<Sixfold> for Home {
             self.sweep_at = now + LESSEE_SWEEP_EVERY;
             self.client.forget_lessees(|link| self.sessions.client(link).is_some());
             self.informed.sweep(|link| self.sessions.client(link).is_some());
+            self.hand_overs.sweep(|link| self.sessions.client(link).is_some());
             self.sweep_kept(now);
+        }
+        if self.hand_overs.is_round_over(now)
+            && self.hand_overs.end_round(self.slot, self.client.queues_of_peers(), now, actions)
+        {
+            self.client.note_heirs(self.hand_overs.heirs());
         }
         let checked =
             self.renewals.extract_if(.., |_, (_, arrived_at)| self.client.has_checked_clock(*arrived_at));
         Vec::from_iter(checked).into_iter().for_each(|(link, (from, _))| self.renew(link, from));
-        self.missed_nanos.store(self.client.missed_time().as_nanos() as u64, Ordering::Relaxed);
+        let of_home = OfHome { missed: self.client.missed_time(), queue: self.hand_overs.queue() };
+        *self.for_pongs.lock() = of_home;
         let (first, mut outgoing) = (actions.len(), Vec::new());
         let due = self.client.run(&mut outgoing);
         let needs = |_, reply: &Reply| matches!(reply, Reply::Inode(..));

@@ -111,6 +111,7 @@ impl Sessions {
                 vouches_for: _,
                 lacks_peers,
                 progress: _,
+                home_queue,
                 missed,
             } => {
                 let was_leased = session.is_leased(now);
@@ -123,7 +124,7 @@ impl Sessions {
                     session.lease_until = session.lease_until.max(session.arrived_through + lease.lasts);
                 }
                 (session.ticket_clock, session.disk_hangs) = (Some((ticket, now)), sync_age >= HANGS_AFTER);
-                (session.sync_age, session.disk_time) = (sync_age, disk_time);
+                (session.sync_age, session.disk_time, session.home_queue) = (sync_age, disk_time, home_queue);
                 session.delay = (now - lease.from).saturating_add(disk_time.max(sync_age));
                 if session.their_time(now) < Some(clock + missed) && !doubts_our_clock {
                     session.clocks = Some((clock + missed, now));
@@ -155,6 +156,7 @@ impl Sessions {
                 self.get(server).keeps_us_out = !admission.serves(self.config.host.is_some());
                 self.note_change(server.set(), now);
             }
+            Reply::HandsOver(heirs) => (session.heirs, self.changed) = (heirs, true),
             Reply::Lagging(peer) => {
                 session.lagging = peer;
                 self.note_change(server.set(), now);

@@ -45,7 +45,7 @@ impl Sessions {
     }
 
     pub(crate) fn is_home_overloaded(&self, inode: InodeId) -> bool {
-        let home = inode.set().server(inode.group().homes()[0]);
+        let home = inode.set().server(self.homes(inode)[0]);
         self.sessions.get(usize::from(home.0)).is_some_and(|home| home.latency.is_overloaded())
     }
 

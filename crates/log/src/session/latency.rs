@@ -92,6 +92,10 @@ impl Latency {
         self.alike.1 >= STEADY_PONGS
     }
 
+    pub(super) fn distance(&self) -> Duration {
+        self.distance
+    }
+
     /// How long the last pong took.
     pub(crate) fn round_trip(&self) -> Duration {
         self.last

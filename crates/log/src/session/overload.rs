@@ -40,7 +40,7 @@ impl Sessions {
     /// The clients inside servers run work that has passed a gate already, or that others wait for.
     pub(crate) fn gate_of(&mut self, inode: InodeId, now: Instant) -> Option<ServerId> {
         self.need(inode.set(), now);
-        let homes = inode.group().homes().map(|slot| inode.set().server(slot));
+        let homes = self.homes(inode).map(|slot| inode.set().server(slot));
         let home = homes.into_iter().find(|&home| self.takes_calls(home, now)).unwrap_or(homes[0]);
         self.config.host.is_none().then_some(home)
     }

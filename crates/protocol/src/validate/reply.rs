@@ -7,7 +7,6 @@
 use super::entry::{entry, extents, fragment_range, item_key, key, metadata, runs, stripes};
 use super::request::{buckets, chronicle, greeting, lease, notice, of_entries, part, question, usage};
 use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set, sets};
-use crate::SetId;
 use crate::activity::{Activity, Claim, ClientActivity};
 use crate::audit::Arrears;
 use crate::chronicle::{PAGE_STINTS_MAX, Stint};
@@ -16,6 +15,7 @@ use crate::item::Page;
 use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply, Space};
 use crate::query::{Answer, INSPECT_MAX, Inspected};
 use crate::timing::{LAG_MAX, LEASE_MAX};
+use crate::{GroupId, SetId};
 
 use crate::ledger::{BORROWED_MAX, LANES, LedgerPage, PAGE_RECEIPTS_MAX};
 use crate::read_lease::{Covered, ReadLease};
@@ -53,6 +53,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
             vouches_for,
             lacks_peers: _,
             progress: _,
+            home_queue: _,
             missed: _,
         } => ensure(*vouches_for <= LEASE_MAX, "a vouch is too long").and_then(|()| lease(given)),
         Reply::Lineage(given) => {
@@ -60,6 +61,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
             count("the number of borrowed receipts", given.lacked_borrowed.len(), BORROWED_MAX)?;
             given.chronicle.as_deref().map_or(Ok(()), chronicle)
         }
+        Reply::HandsOver(heirs) => count("the number of heirs", heirs.len(), GroupId::PER_SET as usize),
         Reply::Stints(_, given) => stints(given),
         Reply::Renewal(given) => lease(given),
         Reply::Lagging(peer) => ensure(peer.is_none_or(|peer| peer.set() == set), "a peer is of another set"),

@@ -240,6 +240,7 @@ fn forward<P: Payloads>(sender: Sender, inode: InodeId, forward: &Forward) -> Ch
         is_clean: _,
         park_for: _,
         receipt: _,
+        due_at: _,
     } = forward;
     sender.is("a forwarded operation", id.client)?;
     // An operation that the home has kept was checked for this inode when it came.

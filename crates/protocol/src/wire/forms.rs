@@ -78,7 +78,7 @@ forms! {
     struct Forward for message::Forward {
         0 serial: u64, 1 id: OpId, 2 op: Blob, 3 in_doubt: bool, 4 confirmed: u64, 5 seen: Option<u64>,
         6 start_by: Instant, 7 lease_from: Option<Instant>, 8 reaches_five: bool, 9 is_clean: bool, 10 park_for: Duration,
-        11 receipt: Option<u64>,
+        11 receipt: Option<u64>, 12 due_at: Instant,
     }
     enum Forwarded for message::Forwarded {
         0 Done { 0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64> },
@@ -107,13 +107,13 @@ forms! {
         3 Pong {
             0 lease: Lease, 1 clock: Instant, 2 ticket: Ticket, 3 disk_time: Duration, 4 sync_age: Duration, 5 batches: u64,
             6 queue: Duration, 7 vouches_for: Duration, 8 lacks_peers: Sparse<bool>, 9 progress: Option<Progress>,
-            10 missed: Sparse<Duration>,
+            10 home_queue: Option<Duration>, 11 missed: Sparse<Duration>,
         },
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
         30 Stints(0 slot: u16, 1 stints: Vec<Stint>), 16 Referenced(0 serial: u64), 20 Admission(0 admission: Admission),
-        12 Progress(0 progress: Box<[Option<Progress>; 6]>),
+        12 Progress(0 progress: Box<[Option<Progress>; 6]>), 130 HandsOver(0 heirs: Map<u16, u16>),
     }
     struct Progress for progress::Progress { 0 stint: u32, 1 synced: Synced, 2 receipt: Option<OpId> }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }

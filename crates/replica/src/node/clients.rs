@@ -103,7 +103,8 @@ impl ServerState {
             vouches_for,
             lacks_peers,
             progress: self.progress(),
-            missed: self.missed,
+            home_queue: self.of_home.queue,
+            missed: self.of_home.missed,
         };
         self.outbox.reply(link, pong);
     }

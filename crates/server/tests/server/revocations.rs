@@ -99,6 +99,7 @@ fn a_server_that_may_lack_a_revocation_keeps_no_forwarded_change_for_when_its_pe
         lease_from: None,
         reaches_five: true,
         park_for: Duration::ZERO,
+        due_at: Default::default(),
         receipt: None,
     };
     assert_needs_peers(|rig| {

@@ -149,6 +149,7 @@ impl Rig {
                     vouches_for: Duration::ZERO,
                     lacks_peers: false,
                     progress: None,
+                    home_queue: None,
                     missed: Duration::ZERO,
                     lease,
                     clock: lease.from,

@@ -105,6 +105,7 @@ fn no_server_dies_of_a_forwarded_read_of_an_oversized_name() {
                 reaches_five: true,
                 is_clean: false,
                 park_for: Default::default(),
+                due_at: Default::default(),
                 receipt: None,
             }));
         }

@@ -186,6 +186,7 @@ fn sessions_that_never_read_a_huge_link_are_dropped_one_by_one() {
             reaches_five: true,
             is_clean: false,
             park_for: Duration::ZERO,
+            due_at: Default::default(),
             receipt: None,
         };
         let fetch = InodeRequest::Fetch { serial, at, want: Want::Items(Family::Target.keys()) };

@@ -146,6 +146,7 @@ impl Peer {
             lease_from: None,
             reaches_five: true,
             park_for: Duration::ZERO,
+            due_at: Default::default(),
             receipt: None,
         }))
     }

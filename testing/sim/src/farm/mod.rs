@@ -9,6 +9,7 @@ mod catching_up;
 mod contended_names;
 mod disputes;
 mod failover;
+mod hand_overs;
 mod hard_waits;
 mod holes;
 mod hostile_writers;

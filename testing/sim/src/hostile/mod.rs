@@ -209,6 +209,7 @@ impl Attacker {
             reaches_five: true,
             is_clean: false,
             park_for: Default::default(),
+            due_at: Default::default(),
             receipt: None,
             seen,
             start_by: Instant(u64::MAX),

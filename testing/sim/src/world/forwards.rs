@@ -97,6 +97,7 @@ mod tests {
                 reaches_five: true,
                 is_clean: false,
                 park_for: Default::default(),
+                due_at: Default::default(),
                 receipt: None,
             };
             let [sent, deadline] = [serial, serial + 2].map(Duration::from_secs);

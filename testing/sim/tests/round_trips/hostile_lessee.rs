@@ -54,6 +54,7 @@ impl Siege {
             reaches_five: true,
             is_clean: false,
             park_for: Default::default(),
+            due_at: Default::default(),
             receipt: None,
         };
         self.world.send_as_stranger(self.home, Request::Inode(inode, InodeRequest::Forward(forward.into())));

@@ -67,6 +67,7 @@ fn a_home_keeps_only_the_end_of_a_log() {
             reaches_five: true,
             is_clean: false,
             park_for: Default::default(),
+            due_at: Default::default(),
             receipt: None,
         };
         world.clients[0].execute(LinkId(0), world.file, forward, request);
@@ -528,6 +529,7 @@ fn forward_an_append_by(world: &mut Lockstep, home: usize, in_doubt: bool, start
         reaches_five: true,
         is_clean: false,
         park_for: Default::default(),
+        due_at: Default::default(),
         receipt: None,
     };
     world.clients[home].execute(LinkId(0), world.file, forward, request);

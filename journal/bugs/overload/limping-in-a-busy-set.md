@@ -1,7 +1,7 @@
 # A far server or a hung disk kept its work in a busy set
 
 **Open.** The fix below is undone, and kept as [a patch](../../unfinished/leaping-laggard.patch). It came with two other changes of timing, and together they failed the simulator's
-tests of crowds. Nobody has yet tried each by itself.
+tests of crowds.
 
 **Found by** a model's test in the simulator, as what [the fix for limping servers](limping-server.md) had left.
 
@@ -20,3 +20,10 @@ As a load begins, a home's round trip goes from 0.4 ms to 350 ms while its peers
 **What stays.** A smaller or slower rise becomes the peer's own longest delay before it is reported. With round trips of 0.2 s, calls take 1.8 to 2.3 s, and that stays listed.
 
 **Tests.** `one_far_server_of_a_busy_set_stalls_nothing` failed before the fix. `one_hung_disk_in_a_busy_set_stalls_nothing` was not run without it. `an_overload_has_no_server_passed_over` is unchanged.
+
+## A second try
+
+The patch was run again beside only one other change, [the deletion of the window](../../experiments/one-flow-control.md). The server that is 0.8 s away then stalled nothing. The one that is 0.2 s away still
+held calls up for 2.0 to 2.5 s, and one of the twelve overloads had a healthy server reported.
+
+A server that is short of processor time now [hands its groups over](../../decisions/hand-overs.md) by itself, also in a busy set. That takes a second or more, so it does not keep this promise.

@@ -1,7 +1,7 @@
 # In an overload some machines got a fraction of the others' turns
 
 **Open.** The fix below is undone, and kept as [a patch](../../unfinished/equal-shares.patch). It came with two other changes of timing, and together they failed the simulator's
-tests of crowds. Nobody has yet tried each by itself.
+tests of crowds. It has since been [tried by itself](#a-second-try).
 
 **Found by** a model's test in the simulator, written for the unfair waits that the manual admitted.
 
@@ -25,6 +25,24 @@ changed nothing, since a first pong is often written before its server knows of 
 **Cost.** These overloads serve 10 to 24% fewer calls, since all now rest.
 
 **Test.** `machines_that_are_alike_get_alike_shares_of_a_jam`, of which three cases failed before the fix. `machines_in_a_jam_keep_their_file_locks_and_their_nameless_files` has always passed.
+
+## A second try
+
+These are the same four jams, one run each, once homes could [hand groups over](../../decisions/hand-overs.md). Each cell has the turns of the worst served, and the mean.
+
+| | 60, 4 | 60, 16 | 60, 48 | 240, 12 |
+|---|---|---|---|---|
+| As it is | 103 of 135 | 94 of 133 | 168 of 231 | **2 of 9** |
+| The patch | 97 of 115 | 107 of 136 | 159 of 199 | **3 of 9** |
+| Rests begin at a queue of 0.6 s, and not 0.25 | 89 of 148 | **59 of 148** | 163 of 205 | 11 of 15 |
+| Both | 103 of 124 | 99 of 130 | 124 of 186 | 11 of 18 |
+| Both, from 0.7 s | 105 of 117 | 83 of 118 | 124 of 186 | 15 of 18 |
+| Both, from 0.9 s | 106 of 122 | 120 of 145 | 124 of 186 | **3 of 9** |
+| Only the server's word on its standing queue counts | 69 of 77 | 76 of 87 | 143 of 173 | 4 of 8 |
+| The same, from 0.6 s | 111 of 113 | 116 of 118 | 121 of 135 | 7 of 12 |
+
+The server's word gives the most even shares, and serves up to 40% less. Later rests with the patch pass the test, but a small change of a constant fails it again, so that would be luck and no fix.
+In the last jam the pings and pongs alone take 72% of each server's time. It needs fewer pings before it needs a better rule. Nothing was changed.
 
 ## What stays
 

@@ -1,0 +1,45 @@
+# A home with a queue hands groups over
+
+Status: current.
+
+It adds to [limping servers](limping-servers.md).
+
+## The problem
+
+A group's home was fixed by its id. Only a server that its peers found three times slower than the rest lost its work, all of it at once, and never while the set was busy.
+On separate machines, hosts took up to half of a server's processor time, and [that decided the tail](../experiments/where-the-time-goes.md). A home that merely had the busiest groups kept them too.
+
+## Who judges, and by what
+
+| Option | Verdict |
+|---|---|
+| The peers' probes, with lower thresholds | They time the replica, and not the home. Their verdict ends a home's leases, so it must be rare and sure |
+| The home's ping to its own server, or the lateness of its timers | Not built. A process pings only while it runs, and the calls queue in sockets that neither passes |
+| The time that a home spends on a message | Not built. It varies with the mix and the batches as much as with the speed |
+| The age of a call by its deadline | The deadline allows for drift, which hides up to 20 ms |
+| **Each call says when it is due, on the home's clock** | Chosen. Distance does not count, and a stopped process, a full thread and a full socket all do. It costs nine bytes and a sum |
+
+A home cannot tell whether it is slow or only popular, and need not. It gives away half of its calls at a time, and stops when its queue has gone. Only a group with most of the calls may take the queue along.
+That one goes last, an heir never passes it on, and each relapse makes the hold four times as long.
+
+**A slow server with no work looks like the best heir.** So a home that has handed anything over tells its peers that it takes nothing.
+
+## How clients learn
+
+A broadcast would cost a message to every mount at each change, and a word in each welcome. Pongs would reach clients up to 0.7 s apart, while two homes fought for the locks.
+So a client's first call about such a group is handed back with the list, and that client is told of every later change. A call from a client that has the list is served, since that client may not reach the heir.
+
+Nothing else moves. The heir asks for each lock at its first call, and the first home recalls its leases, as for any rival. Leases that nobody disturbs stay with the first home.
+
+## What it gains
+
+FIGURES
+
+## What it does not do
+
+- It moves whole groups, so the files of one directory stay together. A single hot inode is never moved alone.
+- It replaces none of the ways round a faulty server. It waits 0.75 s to be sure and takes no lock by force, so it is too slow for a bad link. [That issue](../bugs/overload/limping-in-a-busy-set.md) stays.
+- A slow server still gets every log entry. If it cannot keep up with those alone, it falls behind.
+- A client's own delays count as the home's. On client machines that are short of processors, a busy home beside idle ones may hand over for nothing.
+
+**Tests.** `farm::hand_overs`.

@@ -33,7 +33,16 @@ Nothing else moves. The heir asks for each lock at its first call, and the first
 
 ## What it gains
 
-FIGURES
+In the simulator, 40 mounts make 1,800 appends and 3,600 `stat`s a second on 36 shared files. Servers take 25 µs over each message. These are the appends' p99 in ms, from 3 s after the change.
+
+| | Healthy | One server at half speed | The same, with hand-overs |
+|---|---|---|---|
+| Seed 0 | 5.2 | 10.5 | 10.2 |
+| Seed 1 | 4.9 | 12.7 | 6.4 |
+| Seed 2, whose slow server has little work | 5.5 | 4.8 | 4.8 |
+
+In seed 0 the queue seems to have stayed under the 3 ms that are worth a move. The tests therefore run at half this pace, with messages of 50 µs.
+With all the busy groups on one home, the p50 fell from 5.9 ms in the first two seconds to 2.4, which is that of an even load. At a third of the speed, the p99 was 30 ms in the first three seconds, and then 5.1.
 
 ## What it does not do
 

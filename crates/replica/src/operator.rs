@@ -19,7 +19,10 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         participation: cx.peering.participation(),
         loss: cx.peering.loss(),
         // A pass compares only versions, so it vouches for no fragment.
-        finished_pass: match cx.store.is_unverified() || cx.peering.awaits_record_of_pass(cx.store) {
+        finished_pass: match cx.store.is_unverified()
+            || cx.store.is_checking_segments()
+            || cx.peering.awaits_record_of_pass(cx.store)
+        {
             true => 0,
             false if cx.store.is_probing() => backlog.finished_pass().min(backlog.last_pass_before_probe),
             false => backlog.finished_pass(),

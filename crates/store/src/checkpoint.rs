@@ -276,17 +276,25 @@ impl Writes<'_> {
         }
         let cleared = (delta.older() == Older::Cleared).then(|| Span::hole(0..u64::MAX));
         for span in cleared.into_iter().chain(delta.spans().iter()) {
-            let span = self.pack.add(inode, span);
-            self.segments.add(&span);
-            spans.cover(span, |hidden| {
-                self.segments.remove(hidden.clone());
-                self.dead.insert(hidden);
-            });
+            spans.cover(self.place(inode, span), |hidden| self.free(hidden));
         }
         for span in spans.iter().filter(|span| span.place != Place::Hole) {
             self.batch.extend(span_rows(inode, &span));
         }
         Ok(())
+    }
+
+    /// Counts a span that is new to the index, and returns it as its row is to have it.
+    fn place(&mut self, inode: InodeId, span: Span) -> Span {
+        let span = self.pack.add(inode, span);
+        self.segments.add(&span);
+        span
+    }
+
+    /// Counts addresses that no row will refer to any more.
+    fn free(&mut self, addresses: Range<u64>) {
+        self.segments.remove(addresses.clone());
+        self.dead.insert(addresses);
     }
 
     /// The spans in the index that a delta overlaps. One may come twice. A hole may hide any number, so those beyond

@@ -10,6 +10,7 @@ use crate::memtable::Memtable;
 use crate::prefetch::Prefetch;
 use crate::reclaim::Punch;
 use crate::scrub::Step;
+use crate::segments::SegmentCheck;
 use crate::storage::Storage;
 use crate::superblock::NumberedSuperblock;
 use crate::verify;
@@ -17,7 +18,7 @@ use crate::wal_batch::WalBatch;
 
 /// Blocking work for a store. Several jobs may run at once and finish in any order.
 ///
-/// At most one WAL batch, two writes of bulk fragments, two prefetches and nine background jobs are out at a time. The caller must
+/// At most one WAL batch, two writes of bulk fragments, two prefetches and ten background jobs are out at a time. The caller must
 /// not let a background job hold up an [urgent](Self::is_urgent) one.
 pub struct Job {
     storage: Arc<Storage>,
@@ -41,6 +42,7 @@ pub(crate) enum StoreWork {
     Scrub(Step),
     Repack(Step),
     Verify(verify::Step),
+    CheckSegments(SegmentCheck),
     Superblock(Box<NumberedSuperblock>),
     Copy(Copying),
     Look(Box<Look>),
@@ -100,6 +102,7 @@ impl StoreWork {
             Self::Punch(punch) => Ok(punch.run(storage.disk())?),
             Self::Scrub(step) | Self::Repack(step) => step.run(storage),
             Self::Verify(step) => step.run(storage),
+            Self::CheckSegments(check) => check.run(storage),
             Self::Superblock(superblock) => {
                 storage.test_reads();
                 superblock.write(storage.disk(), storage.seed())

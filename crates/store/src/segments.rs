@@ -2,8 +2,10 @@
 //!
 //! Each segment that spans refer to has a row, which changes in the same commit as theirs. A segment's file is deleted
 //! only after the commit that removes its last span, so a row without a file is always damage.
+//!
+//! A large store has 200,000 segments. So it opens only the newest when it starts, and the others in jobs afterwards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -13,9 +15,13 @@ use crate::disk::{Batch, FileName};
 use crate::error::Result;
 use crate::extent_store::numbered_segments;
 use crate::format::{self, row};
+use crate::reclaim::ReadGuard;
 use crate::span::Span;
 use crate::storage::Storage;
 use crate::superblock::SuperblockFile;
+
+/// So many segments are opened at the start, and by each job.
+const CHECKED_AT_ONCE: usize = 256;
 
 /// The row of a segment.
 #[derive(Clone, Copy)]
@@ -82,19 +88,26 @@ impl SegmentRow {
 
     fn is_lost(&self, storage: &Storage) -> Result<bool> {
         let (disk, file) = (storage.disk(), FileName::Segment(self.number));
-        Ok(self.length > 0 && (disk.length(file)? < self.length || disk.punch(file, &[])?))
+        let is_lost = self.length > 0 && (disk.length(file)? < self.length || disk.punch(file, &[])?);
+        if is_lost {
+            tracing::error!(%file, "a file of the extent store is missing or cut short");
+        }
+        Ok(is_lost)
     }
 }
 
-/// Marks the store as damaged if a segment's file is missing, cut short, or all holes.
+/// Marks the store as damaged if a segment's file is missing, or one of the newest is cut short or all holes. Returns the
+/// check of the others.
 ///
 /// Each loss counts once. Fragments that no peer can rebuild would otherwise make every later start another loss.
-pub(crate) fn check(storage: &Storage, superblock: &mut SuperblockFile) -> Result<()> {
-    let mut lost = Batch::new();
-    for segment in storage.values::<format::SegmentRow>(row::all(row::Kind::Segment)) {
-        let segment = segment?;
-        if segment.is_lost(storage)? {
-            tracing::error!(file = %FileName::Segment(segment.number), "a file of the extent store is missing or cut short");
+pub(crate) fn check(storage: &Storage, superblock: &mut SuperblockFile) -> Result<SegmentChecker> {
+    let files = BTreeSet::from_iter(storage.disk().files()?);
+    let segments = storage.values::<format::SegmentRow>(row::all(row::Kind::Segment));
+    let (mut lost, mut unopened) = (Batch::new(), Vec::new());
+    for (age, segment) in segments.collect::<Result<Vec<_>>>()?.into_iter().rev().enumerate() {
+        if age >= CHECKED_AT_ONCE && files.contains(&FileName::Segment(segment.number)) {
+            unopened.push(segment.number);
+        } else if segment.is_lost(storage)? {
             lost.extend([SegmentRow { length: 0, ..segment }.to_write()]);
         }
     }
@@ -102,5 +115,50 @@ pub(crate) fn check(storage: &Storage, superblock: &mut SuperblockFile) -> Resul
         superblock.write_damaged(storage)?;
         storage.commit(lost)?;
     }
-    Ok(())
+    Ok(SegmentChecker { unopened, is_running: false })
+}
+
+/// The segments that have not been opened since the store was.
+#[derive(Default)]
+pub(crate) struct SegmentChecker {
+    unopened: Vec<u64>,
+    is_running: bool,
+}
+
+/// One job of that check.
+pub(crate) struct SegmentCheck {
+    numbers: Vec<u64>,
+    has_found_loss: bool,
+    _guard: ReadGuard,
+}
+
+impl SegmentChecker {
+    pub(crate) fn is_active(&self) -> bool {
+        self.is_running || !self.unopened.is_empty()
+    }
+
+    pub(crate) fn poll_check(&mut self, guard: impl FnOnce() -> ReadGuard) -> Option<SegmentCheck> {
+        (self.is_active() && !self.is_running).then(|| {
+            self.is_running = true;
+            let numbers = self.unopened.split_off(self.unopened.len().saturating_sub(CHECKED_AT_ONCE));
+            SegmentCheck { numbers, has_found_loss: false, _guard: guard() }
+        })
+    }
+
+    /// Returns whether the job has found a loss.
+    pub(crate) fn handle_check(&mut self, check: &SegmentCheck) -> bool {
+        self.is_running = false;
+        check.has_found_loss
+    }
+}
+
+impl SegmentCheck {
+    pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
+        for &number in &self.numbers {
+            if let Some(segment) = storage.get::<format::SegmentRow>(&row::segment(number))? {
+                self.has_found_loss |= segment.is_lost(storage)?;
+            }
+        }
+        Ok(())
+    }
 }

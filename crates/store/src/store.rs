@@ -32,6 +32,7 @@ use crate::recover::{Recovered, recover};
 use crate::replicas::{InventoryRows, Replicas};
 use crate::schedule::{CheckpointTimer, JobQueue};
 use crate::scrub::{Repacker, Scrubber};
+use crate::segments::SegmentChecker;
 use crate::storage::{Storage, check_key};
 use crate::superblock::{Notes, SuperblockFile};
 use crate::verify::Verifier;
@@ -70,6 +71,7 @@ pub struct Store {
     scrubber: Scrubber,
     repacker: Repacker,
     verifier: Verifier,
+    segment_checker: SegmentChecker,
     /// The first of the stripes that are known to be damaged: at most one more than the notes can list.
     damaged: Vec<(InodeId, Range<u64>)>,
     timer: CheckpointTimer,
@@ -151,6 +153,7 @@ impl Store {
             prefetcher: Prefetcher::default(),
             scrubber: Scrubber::new(mark.scrub_cursor),
             repacker: Repacker::new(mark.stranded_bytes),
+            segment_checker: SegmentChecker::default(),
             timer: CheckpointTimer::default(),
             checkpoint: mark.number,
             level: mark.level,
@@ -164,7 +167,7 @@ impl Store {
         store.superblock.allow_now(store.checkpoint, &store.storage)?;
         checkpoint.run(&store.storage)?;
         store.finish_checkpoint(checkpoint)?;
-        segments::check(&store.storage, &mut store.superblock)?;
+        store.segment_checker = segments::check(&store.storage, &mut store.superblock)?;
         run_ends::note_end(&store.storage, store.superblock(), identity.server.slot(), store.next_batch())?;
         store.begin_run()?;
         for (inode, stripes) in store.damaged.iter().filter(|(_, stripes)| !stripes.is_empty()) {
@@ -396,6 +399,11 @@ impl Store {
         self.verifier.is_active()
     }
 
+    /// Whether jobs are still opening the older segments. If one is damaged, the store becomes unverified.
+    pub fn is_checking_segments(&self) -> bool {
+        self.segment_checker.is_active()
+    }
+
     /// Has a job read the next fragments of an unverified store, unless one is doing so. The bad ones are
     /// [reported](Self::poll_damaged).
     pub fn verify_more(&mut self) {
@@ -618,6 +626,9 @@ impl Store {
             .or_else(|| self.reclaimer.poll_punch().map(StoreWork::Punch))
             .or_else(|| self.poll_repack())
             .or_else(|| {
+                self.segment_checker.poll_check(|| self.reclaimer.guard()).map(StoreWork::CheckSegments)
+            })
+            .or_else(|| {
                 Some(StoreWork::Look(Box::new(self.kept_copies.poll_look(self.unfinished_segment())?)))
             })
     }
@@ -674,6 +685,11 @@ impl Store {
                 self.rewrite(spans)?;
             }
             StoreWork::Verify(step) => self.verifier.handle_step(step),
+            StoreWork::CheckSegments(check) => {
+                if self.segment_checker.handle_check(&check) {
+                    self.distrust_fragments();
+                }
+            }
             StoreWork::Superblock(written) => self.superblock.handle_written(*written),
             StoreWork::Copy(copying) => self.kept_copies.handle_copied(copying),
             StoreWork::Look(look) => self.kept_copies.handle_look(*look),

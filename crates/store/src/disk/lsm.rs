@@ -5,8 +5,9 @@
 //! ask for those. It compacts only when asked, so that can be a job.
 //!
 //! A deleted row leaves a marker, which every scan has to pass, and keeps its room until a compaction brings the two
-//! together. Markers are too small to set one off. So once there are many, a **purge** rewrites the whole index.
-//! A disk that has no room for the copy gets it in slices.
+//! together. Markers are too small to set one off. So once there are many, a **purge** merges all that the index
+//! has into one run. The library drops a marker in no smaller merge. Commits go on meanwhile, and their runs are merged
+//! among themselves. A disk that has no room for the copy gets it in slices.
 //!
 //! The library's errors do not say whether the files are at fault. A block that is too large to write and a block whose
 //! length has rotted give the same error, and so do a manifest that cannot be read and one that fails its checksum. So
@@ -22,13 +23,13 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lsm_tree::compaction::{CompactionAction, CompactionResult, Leveled};
+use lsm_tree::compaction::{CompactionAction, CompactionResult, Leveled, MoveDown, PullDown, SizeTiered};
 use lsm_tree::config::{LocatorPolicy, ManifestRecoveryMode, PinningPolicy};
 use lsm_tree::fs::{Fs, FsOpenOptions, StdFs};
 use lsm_tree::io::ErrorKind;
 use lsm_tree::verify::{IntegrityError, verify_integrity};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter, Table, TableId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::{Batch, Index, Scan, edit_log};
 use crate::error::{Result, StoreError};
@@ -37,10 +38,12 @@ use crate::error::{Result, StoreError};
 const CACHE_BYTES: u64 = 64 << 20;
 /// Small files keep each compaction short.
 const FILE_BYTES: u64 = 16 << 20;
-/// Each commit adds a run that reads must search, until a compaction merges it. At this many runs, commits wait.
-const RUNS_MAX: usize = 32;
-/// A purge of a large index takes minutes, during which nothing else is compacted, and writers should not wait for it.
-const RUNS_DURING_PURGE_MAX: usize = 192;
+/// Each commit adds a run that reads must search, until a compaction merges it. So many are merged even on a full disk.
+const MANY_RUNS: usize = 32;
+/// The library cannot list many more runs in a level, so a commit that finds this many has to merge them itself.
+const RUNS_MAX: usize = 192;
+/// The library's deepest level.
+const LAST_LEVEL: u8 = 6;
 /// A purge is due when one part in this many of the rows, or of the bytes, is deleted.
 const PURGE_SHARE: u64 = 16;
 /// Fewer markers than this cost a scan a few milliseconds.
@@ -48,8 +51,8 @@ const PURGED_MARKERS_MIN: u64 = 16_384;
 const PURGED_BYTES_MIN: u64 = 1 << 20;
 /// A purge in slices that reads have stopped this often waits for more rows to be deleted.
 const SLICED_PASSES_MAX: usize = 16;
-/// How often a purge measures the room that it has taken.
-const MEASURE_EVERY: Duration = Duration::from_millis(20);
+/// How often a purge measures the room that it has taken, and looks for new runs.
+const BESIDE_PURGE_EVERY: Duration = Duration::from_millis(20);
 
 /// The reads that have begun since some moment. Each holds a sender, and nothing is ever sent.
 type Reads = (mpsc::Sender<()>, mpsc::Receiver<()>);
@@ -58,6 +61,8 @@ pub(super) struct LsmIndex {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
     compacting: Mutex<()>,
+    /// Held by a commit. While a purge is about to choose its files, it has the id that the purge's first file will get.
+    committing: Mutex<Option<TableId>>,
     /// About this many bytes of rows have been deleted since the last purge.
     deleted_bytes: AtomicU64,
     is_purging: AtomicBool,
@@ -109,13 +114,14 @@ impl LsmIndex {
         // All that is known of earlier deletions is their markers. Each is taken to hide one row of average size.
         let row_bytes = tree.disk_space() / (tree.approximate_len() as u64).max(1);
         let deleted_bytes = (2 * tree.tombstone_count() * row_bytes).into();
-        let (compacting, is_purging, too_little_room, measuring) = Default::default();
+        let (compacting, committing, is_purging, too_little_room, measuring) = Default::default();
         let purge_bytes = tree.disk_space().into();
         let reads = Mutex::new(mpsc::channel());
         Ok(Self {
             tree,
             sequence,
             compacting,
+            committing,
             deleted_bytes,
             is_purging,
             too_little_room,
@@ -181,7 +187,7 @@ impl LsmIndex {
         let _compacting = self.compacting.lock();
         let (free_bytes, deleted_bytes) = (self.free_bytes(), self.deleted_bytes.load(Relaxed));
         let has_room = self.has_room_to_purge(self.tree.disk_space(), deleted_bytes);
-        if has_room && self.merge_all()? || self.merge_all_in_slices()? {
+        if has_room && self.merge_all_beside_commits()? || self.merge_all_in_slices()? {
             self.deleted_bytes.fetch_sub(deleted_bytes, Relaxed);
             self.too_little_room.store(0, Relaxed);
         } else {
@@ -191,12 +197,60 @@ impl LsmIndex {
         Ok(())
     }
 
-    /// Returns false if the disk had no room for that.
+    /// No other compaction can run meanwhile. Returns false if the disk had no room.
     fn merge_all(&self) -> Result<bool> {
-        match self.merge(|| self.tree.major_compact(FILE_BYTES, self.sequence.get())) {
-            Err(error) if error.is_full() => Ok(false),
-            merged => merged,
+        unless_full(self.merge(|| self.tree.major_compact(FILE_BYTES, self.sequence.get())))
+    }
+
+    /// Likewise, but the runs of later commits are merged meanwhile, so that they never pile up however long it takes.
+    fn merge_all_beside_commits(&self) -> Result<bool> {
+        if self.tree.current_version().iter_levels().map(|level| level.run_count()).sum::<usize>() >= RUNS_MAX
+        {
+            return self.merge_all();
         }
+        let merged = self.gather_runs().and_then(|()| {
+            let merge =
+                || self.tree.compact(Arc::new(PullDown(LAST_LEVEL - 1, LAST_LEVEL)), self.sequence.get());
+            // An error is met again by the compaction that follows the purge.
+            let mut is_merging = true;
+            let beside = || is_merging = is_merging && self.merge_new_runs().is_ok();
+            repeat_during(beside, || self.merge(merge))
+        });
+        *self.committing.lock() = None;
+        unless_full(merged)
+    }
+
+    /// Moves all runs but the last level's to the level above it, in their order. That writes only the manifest.
+    ///
+    /// A merge keeps its markers if it begins with any run outside it, so the next commit is told to let it begin.
+    fn gather_runs(&self) -> Result<()> {
+        let move_down = |level: u8| match self.tree.level_table_count(level.into()) {
+            Some(1..) => {
+                self.tree.compact(Arc::new(MoveDown(level, LAST_LEVEL - 1)), 0).map(drop).map_err(failure)
+            }
+            _ => Ok(()),
+        };
+        (1..LAST_LEVEL - 1).rev().try_for_each(move_down)?;
+        let mut committing = self.committing.lock();
+        move_down(0)?;
+        *committing = Some(self.tree.next_table_id());
+        Ok(())
+    }
+
+    fn merge_new_runs(&self) -> Result<()> {
+        let strategy = Arc::new(SizeTiered::default().with_table_target_size(FILE_BYTES));
+        while self.tree.l0_run_count() >= MANY_RUNS / 2
+            && self.merge(|| self.tree.compact(strategy.clone(), self.sequence.get()))?
+        {}
+        Ok(())
+    }
+
+    fn begin_commit(&self) -> MutexGuard<'_, Option<TableId>> {
+        let mut committing = self.committing.lock();
+        while *committing == Some(self.tree.next_table_id()) {
+            MutexGuard::unlocked(&mut committing, || thread::sleep(Duration::from_millis(1)));
+        }
+        committing
     }
 
     /// The library merges as many keys as fit, commits them, and punches them out of the old files before it goes on.
@@ -232,20 +286,6 @@ impl LsmIndex {
         self.purge_bytes.store(bytes.saturating_sub(in_folder.saturating_sub(bytes)), Relaxed);
     }
 
-    /// The library does not report its progress, and the room that a purge has taken must not be held back a second time.
-    fn purge_and_keep_measuring(&self) -> Result<()> {
-        thread::scope(|threads| {
-            let (_purging, has_ended) = mpsc::channel::<()>();
-            // Without this thread, the disk only seems fuller until the purge ends.
-            _ = thread::Builder::new().spawn_scoped(threads, move || {
-                while has_ended.recv_timeout(MEASURE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
-                    self.measure();
-                }
-            });
-            self.purge()
-        })
-    }
-
     /// The bytes of the files in the index's folder, including those that a compaction has not finished with.
     fn bytes_in_folder(&self) -> io::Result<u64> {
         let files = std::fs::read_dir(self.tree.tree_config().path.join("tables"))?;
@@ -259,21 +299,16 @@ impl LsmIndex {
         self.merge(|| self.tree.compact(strategy, self.sequence.get()))
     }
 
-    /// Merges runs if there are too many. A full disk must not stop commits, since only they can delete rows. So if an
-    /// ordinary compaction finds no room, the merge goes in slices, and failing that the runs pile up as during a purge.
-    fn make_way_for_a_run(&self) -> Result<()> {
-        let runs_max = if self.is_purging() { RUNS_DURING_PURGE_MAX } else { RUNS_MAX };
+    /// A full disk must not stop commits, since only they can delete rows. So if an ordinary compaction finds no room,
+    /// the merge goes in slices.
+    fn merge_runs_below(&self, runs_max: usize) -> Result<()> {
         while self.tree.l0_run_count() >= runs_max {
             match self.compact_once() {
                 Ok(true) => {}
                 Err(error) if error.is_full() => {
                     let _compacting = self.compacting.lock();
                     self.merge_all_in_slices()?;
-                    return if self.tree.l0_run_count() < RUNS_DURING_PURGE_MAX {
-                        Ok(())
-                    } else {
-                        Err(error)
-                    };
+                    return if self.tree.l0_run_count() < runs_max { Ok(()) } else { Err(error) };
                 }
                 ended => return ended.map(drop),
             }
@@ -340,9 +375,10 @@ impl Index for LsmIndex {
     }
 
     fn commit(&self, mut batch: Batch) -> Result<()> {
-        self.make_way_for_a_run()?;
+        self.merge_runs_below(RUNS_MAX)?;
         let deleted_bytes = self.drop_needless_deletions(&mut batch).map_err(|error| self.diagnose(error))?;
         if !batch.is_empty() {
+            let _committing = self.begin_commit();
             self.ingest(batch).map_err(failure)?;
         }
         self.deleted_bytes.fetch_add(deleted_bytes, Relaxed);
@@ -354,9 +390,11 @@ impl Index for LsmIndex {
     fn compact(&self) -> Result<()> {
         if self.is_purge_due() {
             self.is_purging.store(true, Relaxed);
-            self.purge_and_keep_measuring()?;
+            // The library does not report its progress, and the room that a purge has taken must not be held back twice.
+            repeat_during(|| self.measure(), || self.purge())?;
         }
         self.is_purging.store(false, Relaxed);
+        self.merge_runs_below(MANY_RUNS)?;
         self.measure();
         while self.compact_once()? {
             self.measure();
@@ -371,6 +409,23 @@ impl Index for LsmIndex {
     fn purge_bytes(&self) -> u64 {
         self.purge_bytes.load(Relaxed)
     }
+}
+
+/// Does `work`, and every [`BESIDE_PURGE_EVERY`] a `chore` on another thread, if one can be had.
+fn repeat_during<T>(mut chore: impl FnMut() + Send, work: impl FnOnce() -> T) -> T {
+    thread::scope(|threads| {
+        let (_working, has_ended) = mpsc::channel::<()>();
+        _ = thread::Builder::new().spawn_scoped(threads, move || {
+            while has_ended.recv_timeout(BESIDE_PURGE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                chore();
+            }
+        });
+        work()
+    })
+}
+
+fn unless_full(merged: Result<bool>) -> Result<bool> {
+    merged.or_else(|error| if error.is_full() { Ok(false) } else { Err(error) })
 }
 
 /// An error that leaves the files as good as they were.
@@ -550,11 +605,46 @@ mod tests {
         let folder = tempfile::tempdir_in("/dev/shm").unwrap();
         let index = LsmIndex::open(folder.path()).unwrap();
         let purge = index.compacting.lock();
-        index.is_purging.store(true, Relaxed);
-        (0..RUNS_DURING_PURGE_MAX).for_each(|_| index.commit(numbered(0..2, Some(b"row"))).unwrap());
+        (0..RUNS_MAX).for_each(|_| index.commit(numbered(0..2, Some(b"row"))).unwrap());
         drop(purge);
         index.compact().unwrap();
-        assert!(index.tree.l0_run_count() < RUNS_MAX);
+        assert!(index.tree.l0_run_count() < MANY_RUNS);
+    }
+
+    /// The purge is slowed until it outlasts three times as many commits as the first level can hold.
+    #[test]
+    fn a_long_purge_holds_no_commit_up_and_still_drops_its_markers() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let index = LsmIndex::open(folder.path()).unwrap();
+        index.commit(numbered(0..4000, Some(&[7; 60_000]))).and_then(|()| index.compact()).unwrap();
+        index.commit(numbered(0..1000, None)).unwrap();
+        let (pace, old_tables) = (index.tree.compaction_rate_limiter(), index.tables());
+        pace.set_rate(1 << 20);
+        thread::scope(|threads| {
+            threads.spawn(|| index.compact().unwrap());
+            while index.tree.l0_run_count() > 0 {
+                thread::yield_now();
+            }
+            for commit in 0..3 * RUNS_MAX {
+                index
+                    .commit(
+                        [(vec![0], Some(commit.to_string().into())), (vec![1], Some(Bytes::new()))].into(),
+                    )
+                    .unwrap();
+                let is_merged = |_| {
+                    thread::sleep(Duration::from_millis(1));
+                    index.tree.l0_run_count() < MANY_RUNS
+                };
+                if !(0..30_000).any(is_merged) {
+                    break;
+                }
+            }
+            let is_purging = index.tables().is_superset(&old_tables);
+            pace.set_rate(0);
+            assert!(is_purging, "the commits have waited for the purge");
+        });
+        assert_eq!(index.get(&[0]).unwrap(), Some((3 * RUNS_MAX - 1).to_string().into()));
+        assert_eq!((index.tree.tombstone_count(), index.scan(vec![0]..vec![2]).count()), (0, 3002));
     }
 
     /// The library holds this lock through the syncs of its manifest.
@@ -587,7 +677,7 @@ mod tests {
             fs::write(&copy, [0; 1000]).unwrap();
             threads.spawn(|| index.compact().unwrap());
             let is_measured = |_| {
-                thread::sleep(MEASURE_EVERY);
+                thread::sleep(BESIDE_PURGE_EVERY);
                 index.purge_bytes() == bytes - 1000
             };
             assert!((0..1500).any(is_measured));
@@ -741,7 +831,7 @@ mod tests {
             index.commit(rows.collect()).and_then(|()| index.compact()).unwrap();
         }
         ext4.fill(&ext4.top().join("ballast"), 12 << 20);
-        for commit in 0..2 * RUNS_DURING_PURGE_MAX as u32 {
+        for commit in 0..2 * RUNS_MAX as u32 {
             let value = Some(Bytes::from(commit.to_string()));
             index.commit([0, 600u32].map(|it| (it.to_be_bytes().to_vec(), value.clone())).into()).unwrap();
             _ = commit % 32 == 0 && index.compact().is_ok();

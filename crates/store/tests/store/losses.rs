@@ -70,6 +70,25 @@ fn a_segment_that_is_missing_or_emptied_is_a_loss_and_counts_once() {
     }
 }
 
+/// Each run of a store begins a segment.
+#[test]
+fn an_old_segment_is_missed_at_the_start_but_is_opened_only_afterwards() {
+    for (mishap, is_missing) in [(REMOVE, true), (EMPTY, false), (CUT_SHORT, false), (PUNCH, false)] {
+        let (disk, _) = written();
+        (1..=300).for_each(|seq| sync(&mut open(&disk), OTHER, WalRecord::Learn(write(seq, seq..seq + 1))));
+        let mut store = open(&disk);
+        assert!(store.is_checking_segments());
+        run_jobs(&mut store);
+        assert!(!store.is_checking_segments() && !store.is_unverified());
+
+        mishap(&disk, FileName::Segment(0));
+        let mut store = open(&disk);
+        assert_eq!(store.superblock().loss, is_missing.then_some(Loss::Damaged));
+        run_jobs(&mut store);
+        assert_eq!(store.is_unverified(), !is_missing);
+    }
+}
+
 #[test]
 fn a_segment_whose_data_has_all_been_deleted_is_not_missed() {
     let (disk, _) = written();

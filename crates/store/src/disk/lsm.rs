@@ -300,15 +300,18 @@ impl LsmIndex {
     }
 
     /// A full disk must not stop commits, since only they can delete rows. So if an ordinary compaction finds no room,
-    /// the merge goes in slices.
+    /// the merge goes in slices. A slice that has outgrown the disk still keeps those before it, so it is tried again.
     fn merge_runs_below(&self, runs_max: usize) -> Result<()> {
+        let mut tries = 0..SLICED_PASSES_MAX;
         while self.tree.l0_run_count() >= runs_max {
             match self.compact_once() {
                 Ok(true) => {}
-                Err(error) if error.is_full() => {
-                    let _compacting = self.compacting.lock();
+                Err(error) if error.is_full() && tries.next().is_some() => {
+                    let (_compacting, before) = (self.compacting.lock(), self.tables());
                     self.merge_all_in_slices()?;
-                    return if self.tree.l0_run_count() < runs_max { Ok(()) } else { Err(error) };
+                    if self.tables().is_superset(&before) {
+                        return Err(error);
+                    }
                 }
                 ended => return ended.map(drop),
             }

@@ -1,9 +1,10 @@
 //! Times stores by themselves, with no network. `journal/` and `docs/performance.md` quote the results.
 //!
-//! `cargo run --release -p sixfold-store --example measure -- FOLDER lone|hot|bulk|fill|steady|open [NUMBER]`
+//! `cargo run --release -p sixfold-store --example measure -- FOLDER lone|hot|bulk|fill|steady|open|brief [NUMBER]`
 //!
 //! To fill a folder that a real server will then open, set `VOLUME` (in hex) and `SERVER`.
 
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -12,10 +13,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
-use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::Fragments;
-use sixfold_protocol::{FRAGMENT, InodeId, ServerId, Version, VolumeId};
-use sixfold_store::{Done, FolderDisk, Identity, Job, Options, Store, WalRecord};
+use sixfold_protocol::{FRAGMENT, InodeId, ServerId, SetId, Version, VolumeId};
+use sixfold_store::{Done, FolderDisk, Identity, Job, Options, Store, TombstoneBatch, WalRecord};
 
 /// The fragments of a 1 MiB write.
 const BULK_FRAGMENTS: u64 = 256;
@@ -32,6 +34,7 @@ fn main() {
         "fill" => fill(&folder, number),
         "steady" => steady(&folder),
         "open" => open(&folder),
+        "brief" => brief(&folder, number),
         other => eprintln!("no such measurement: {other}"),
     }
 }
@@ -157,6 +160,83 @@ fn open(folder: &Path) {
     report("read", times);
 }
 
+/// A minute of the store's own time, in which 600 clients make 2,000 small files a second in one directory, and each
+/// is deleted after so many `tenths` of a second. Beside them, 6,000 log entries a second go to 500 hot files. Tombstones
+/// are erased as a server would. All runs on one thread, and the report is of its processor time.
+fn brief(folder: &Path, tenths: u64) {
+    let mut driver = Driver::open(folder);
+    driver.data = (0..FRAGMENT).map(|at| u8::from(at < 200)).collect();
+    let (mut rng, mut living, mut erasing) = (fastrand::Rng::with_seed(0), VecDeque::new(), None);
+    let mut next_numbers = Vec::from_iter((0..600).map(|client| (1 << 40) + (client << 22)));
+    let name = |file: InodeId| Key(format!("draft-{:x}", file.scatter()).into());
+    let [mut serving, mut syncing, mut background, mut longest] = [Duration::ZERO; 4];
+    let (mut clock, mut reads) = (thread_time(), 0);
+    let mut lap = move || {
+        let before = std::mem::replace(&mut clock, thread_time());
+        clock - before
+    };
+    for round in 0..12_000 {
+        for _ in 0..10 {
+            let number = &mut next_numbers[rng.usize(..600)];
+            *number += 1;
+            let file = InodeId::new(*number, SetId(0), false);
+            reads += u64::from(!driver.store.is_in_memory(file));
+            driver.write(file, 0, 1);
+            driver.change(
+                InodeId::ROOT,
+                Change { items: [(name(file), Some("entry".into()))].into(), ..alive() },
+            );
+            living.push_back((round + 20 * tenths, file));
+        }
+        while let Some((_, file)) = living.pop_front_if(|(until, _)| *until <= round) {
+            driver.change(InodeId::ROOT, Change { items: [(name(file), None)].into(), ..alive() });
+            driver.change(
+                file,
+                Change { metadata: Metadata { life: Life::Gone, ..alive().metadata }, ..alive() },
+            );
+        }
+        (0..30).for_each(|_| driver.write(inode(rng.u64(..500)), rng.u64(..4), 1));
+        if round % 600 == 0 {
+            if let Some(mut batch) = erasing.take().filter(|batch: &TombstoneBatch| !batch.inodes.is_empty())
+            {
+                for file in std::mem::take(&mut batch.inodes) {
+                    if driver.store.replica(file).unwrap().is_tombstone() {
+                        driver.store.log(file, WalRecord::Erase).unwrap();
+                    }
+                }
+                driver.store.requeue_tombstones(batch);
+            }
+            erasing = Some(driver.store.oldest_tombstones(16_384).load().unwrap());
+        }
+        while driver.store.poll_synced().is_some() || driver.store.poll_unsettled().is_some() {}
+        if round % 20 == 0 {
+            driver.store.tick(sixfold_protocol::Instant(0) + Duration::from_millis(5 * round));
+        }
+        serving += lap();
+        while let Some(job) = driver.store.poll_job() {
+            let (handing_out, is_urgent, done) = (lap(), job.is_urgent(), job.run());
+            *if is_urgent { &mut syncing } else { &mut background } += lap();
+            driver.store.handle_done(done).unwrap();
+            let taking_back = lap();
+            (serving, longest) =
+                (serving + handing_out + taking_back, longest.max(handing_out).max(taking_back));
+        }
+    }
+    println!("{:?}", driver.store.stats());
+    println!(
+        "serving {serving:.2?}, of which {longest:.1?} at once; syncs {syncing:.2?}; other jobs {background:.2?}"
+    );
+    println!("{reads} new files had to wait for the index");
+}
+
+fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
+fn alive() -> Change<FRAGMENT> {
+    Change { metadata: Metadata::initial(InodeId::ROOT), ..Change::default() }
+}
+
 fn inode(number: u64) -> InodeId {
     InodeId((number + 2) << 12)
 }
@@ -208,12 +288,19 @@ impl Driver {
     /// Logs a log entry and the news that it is committed. A small one has a redundant fragment, as a client's
     /// would.
     fn write(&mut self, inode: InodeId, first: u64, fragments: u64) {
-        let prev = self.store.replica(inode).unwrap().replica_state.last;
-        let version = Version { seq: prev.seq + 1, ..prev };
         let runs: Fragments =
             [(first, self.data.slice(..fragments as usize * FRAGMENT))].into_iter().collect();
-        let redundancy = if fragments == 1 { Redundancy::Neighbour(runs.clone()) } else { Redundancy::None };
-        let change = Change { metadata: Metadata::initial(InodeId::ROOT), runs, ..Change::default() };
+        self.change(inode, Change { runs, ..alive() });
+    }
+
+    fn change(&mut self, inode: InodeId, change: Change<FRAGMENT>) {
+        let prev = self.store.replica(inode).unwrap().replica_state.last;
+        let version = Version { seq: prev.seq + 1, ..prev };
+        let redundancy = if change.runs.count() == 1 {
+            Redundancy::Neighbour(change.runs.clone())
+        } else {
+            Redundancy::None
+        };
         let entry = LogEntry { version, prev, members: [None; 6], change, redundancy };
         self.store.log(inode, WalRecord::Accept(Arc::new(entry))).unwrap();
         self.store.log(inode, WalRecord::Committed(version)).unwrap();

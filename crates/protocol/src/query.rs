@@ -287,6 +287,9 @@ pub struct Health {
     pub reads_fail: bool,
     /// Its set was salvaged or restored with another folder in its place, so it does not catch up without a salvage.
     pub is_left_behind: bool,
+    /// Its drives. `space` counts those that work.
+    #[serde(default)]
+    pub drives: Vec<crate::drive::DriveHealth>,
 }
 
 impl Health {

@@ -20,7 +20,7 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         loss: cx.peering.loss(),
         // A pass compares only versions, so it vouches for no fragment.
         finished_pass: match cx.store.is_unverified()
-            || cx.store.is_checking_segments()
+            || cx.store.may_lack_fragments()
             || cx.peering.awaits_record_of_pass(cx.store)
         {
             true => 0,
@@ -52,6 +52,7 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         unreached: cx.peering.unreached(),
         obstacle: backlog.obstacle.clone(),
         is_left_behind: cx.peering.was_left_behind(),
+        drives: cx.store.drives(),
         reads_fail: cx.store.reads_fail(),
         space: cx.room.space(cx.store, cx.now),
     }

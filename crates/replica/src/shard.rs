@@ -120,6 +120,9 @@ impl Shard {
             }
         }
         cx.store.remember_damaged(self.backlog.all_damage());
+        cx.store.set_intact(
+            cx.peering.votes() && cx.peering.loss().is_none() && self.backlog.finished_pass() > 0,
+        );
         if cx.peering.loss().is_some() {
             cx.store.distrust_fragments();
         } else if self.backlog.count_repairable() == 0 {

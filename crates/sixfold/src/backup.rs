@@ -18,7 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 use sixfold_cluster::{Access, Volume, this_release};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId, SetId, VolumeId};
-use sixfold_store::{FolderDisk, Options};
+use sixfold_store::{FolderBay, FolderDisk, Identity, Options};
 
 use self::review::{Review, await_readable};
 use crate::advice::program;
@@ -56,6 +56,10 @@ pub(crate) struct Opening {
     // Off because a forged record cannot be told from a real one. See journal/decisions/old-stores.md.
     #[arg(long)]
     replay_old_wal: bool,
+    /// A copy of one server's folder of drives, which is only read, and must stay. Repeat it for each server. The default
+    /// is a folder `drives` beside each data folder.
+    #[arg(long, value_name = "FOLDER")]
+    drives: Vec<PathBuf>,
     /// Copies of data folders, in any order: at least four of each set, from set 0 up.
     #[arg(value_name = "FOLDER", required = true)]
     folders: Vec<PathBuf>,
@@ -132,6 +136,10 @@ impl Backup {
             } else {
                 copy(folder, &data).context("where room is short, name another --dir, or see --in-place")?;
             }
+            let (owner, beside) = (Identity { volume: self.volume, server }, folder.with_file_name("drives"));
+            if let Some(drives) = opening.drives.iter().chain([&beside]).find(|it| has_drive_of(it, owner)) {
+                symlink(drives.canonicalize()?, cluster.drives_folder(server))?;
+            }
             sixfold_server::forget_kept_volume(&data).with_context(|| {
                 format!("cannot remove the live volume's description from {}", data.display())
             })?;
@@ -140,13 +148,24 @@ impl Backup {
             free_addresses(usize::from(self.sets) * SET_SIZE).context("cannot find free ports")?;
         AdminDir::create(&cluster.volume_file(), Volume::new(self.volume, &addresses)?)?;
         let (replay_old_wal, level_max) = (opening.replay_old_wal, this_release().level);
-        let review =
-            Review::prepare(self, cluster, Options { replay_old_wal, level_max, ..Options::default() })?;
+        let review = Review::prepare(
+            self,
+            cluster,
+            Options { replay_old_wal, level_max, is_backup: true, ..Options::default() },
+        )?;
         cluster.start_on_backup(&review.servers)?;
         let survey = Survey::start(&Access::load(&cluster.volume_file(), Role::Admin)?)?;
         await_readable(&survey, &review.servers)?;
         Ok((cluster.remount(0)?, review, survey))
     }
+}
+
+fn has_drive_of(drives: &Path, owner: Identity) -> bool {
+    let mut labels = fs::read_dir(drives)
+        .into_iter()
+        .flatten()
+        .filter_map(|bay| FolderBay::label(&bay.ok()?.path()).ok()?);
+    labels.any(|label| label.owner == owner)
 }
 
 fn open(opening: &Opening) -> Result<()> {

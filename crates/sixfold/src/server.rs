@@ -40,9 +40,12 @@ pub(crate) struct Args {
     /// Use this server's credential from the folder `credentials` beside the volume file.
     #[arg(long, conflicts_with = "credential")]
     id: Option<u16>,
-    /// The folder for all that this server stores.
+    /// The folder for all that this server stores, or with --drives for all but large files at rest. Put it on flash.
     #[arg(long, value_name = "FOLDER")]
     data: PathBuf,
+    /// A folder that has one folder for each drive, with the drive mounted on it. See `sixfold drive add`.
+    #[arg(long, value_name = "FOLDER")]
+    drives: Option<PathBuf>,
     /// A folder that is not restored with the data, for the volume's newest description and a note of how far the store
     /// has come. With --credential, the default is that of the volume file.
     #[arg(long, value_name = "FOLDER")]
@@ -91,6 +94,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let access =
         Access::new(load_volume(&args.volume)?, load_credential(args.credential.as_ref().unwrap_or(&kept))?)?;
     check_data_folder(args)?;
+    args.drives.as_deref().map_or(Ok(()), trust::check_file)?;
     args.spare_folder.as_deref().map_or(Ok(()), |folder| trust::make_folder(folder, 0o700))?;
     // A volume file beside the credentials is the administrator's own, and so the newest.
     let own_file = args.credential.as_ref().map(|_| std::path::absolute(&args.volume)).transpose()?;
@@ -146,7 +150,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         &access,
         server,
         &listener,
-        (&args.data, &kept),
+        (&args.data, args.drives.as_deref(), &kept),
         format,
         (options, args.clock.is_doubted()),
         Box::new(ready),

@@ -1,5 +1,7 @@
 //! `sixfold status`: whether the data is safe, what is degraded, and what to do next.
 
+mod drives;
+
 use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
@@ -8,6 +10,7 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use sixfold_cluster::Volume;
 use sixfold_protocol::admission::Admission;
+use sixfold_protocol::drive::DriveState;
 use sixfold_protocol::generation::Loss;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Health;
@@ -364,6 +367,9 @@ fn advice(sets: &[Set]) -> Vec<String> {
     if !hung.is_empty() {
         advice.push(format!("check the disk of {}. Keep each data folder if you can.", name_servers(hung)));
     }
+    for Server { id, health, .. } in servers() {
+        advice.extend(health.iter().flat_map(|it| &it.drives).filter_map(|drive| drives::advice(*id, drive)));
+    }
     if !needs_operator
         && servers().flat_map(|server| &server.health).any(|it| !it.is_in_sync() && !it.disk_fails())
     {
@@ -440,6 +446,14 @@ impl fmt::Display for Set {
                     write!(f, "older than another set remembers")?
                 }
                 Some(Health { unrepairable: count @ 1.., .. }) => write!(f, "cannot rebuild {count} inodes")?,
+                Some(health) if health.drives.iter().any(|it| it.owed_bytes > 0) => {
+                    write!(f, "rebuilding what a drive has lost")?
+                }
+                Some(health)
+                    if health.drives.iter().any(|it| it.state == DriveState::Away && it.held_bytes > 0) =>
+                {
+                    write!(f, "waiting for a drive")?
+                }
                 Some(Health { behind: 0, .. }) => write!(f, "comparing its disk with the others")?,
                 Some(Health { behind, .. }) => write!(f, "behind on {behind} inodes")?,
             }
@@ -447,6 +461,9 @@ impl fmt::Display for Set {
         let up = self.servers.iter().filter_map(|server| server.health.as_ref());
         for inode in BTreeSet::from_iter(up.flat_map(|health| &health.beyond_repair)) {
             write!(f, "\n    inode {inode} is beyond repair")?;
+        }
+        for Server { id, health, .. } in &self.servers {
+            health.iter().try_for_each(|health| drives::describe(f, *id, &health.drives))?;
         }
         for server in self.servers_that(|health| health.forgotten > 0) {
             write!(f, "\n    server {server} keeps old copies of deleted files in quarantine")?;

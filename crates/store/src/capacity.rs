@@ -2,6 +2,7 @@
 
 use sixfold_protocol::message::Space;
 
+use crate::drives::mover::Pressure;
 use crate::storage::Storage;
 
 /// A disk that can hold fewer more files than this is down to its reserve, since the index needs some to free any.
@@ -73,6 +74,14 @@ impl Capacity {
 
     pub(crate) fn is_above_floor(self) -> bool {
         self.space.free_bytes > self.reserve_bytes() / 4
+    }
+
+    pub(crate) fn pressure(self) -> Pressure {
+        match self.free_bytes() {
+            free_bytes if free_bytes <= self.space.total_bytes / 16 => Pressure::High,
+            free_bytes if free_bytes <= self.space.total_bytes / 4 => Pressure::Some,
+            _ => Pressure::None,
+        }
     }
 
     /// Repacking begins well before the room runs out, and may use half of the reserve for the fragments it moves.

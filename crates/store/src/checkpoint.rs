@@ -10,13 +10,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use sixfold_format::Form;
-use sixfold_protocol::InodeId;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::level::Level;
+use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::bucket_of;
+use sixfold_protocol::{InodeId, unless_planted};
 
 use crate::Options;
 use crate::disk::{BLOCK, Batch, FileName};
+use crate::drives::is_on_flash;
+use crate::drives::mover::{Keys, Moved};
 use crate::error::Result;
 use crate::extent_store::Pack;
 use crate::format::{
@@ -28,7 +31,7 @@ use crate::lock_keys;
 use crate::lookup::Lookups;
 use crate::memtable::{Delta, Memtable, Older};
 use crate::replicas::{Changed, Counts};
-use crate::segments::SegmentChanges;
+use crate::segments::{SegmentChanges, SegmentRow};
 use crate::span::{Dead, Place, Span, Spans, not_empty};
 use crate::storage::Storage;
 use crate::tombstones::QueueChange;
@@ -71,6 +74,8 @@ pub(crate) struct Mark {
     pub wal_firsts: Firsts,
     /// See [`Store::level`](crate::Store::level).
     pub level: Level,
+    /// No drive's segment that the index has known has this number or a higher one. It is 0 if there has been none.
+    pub next_drive_segment: u64,
 }
 
 /// Stripes of an inode that have been deleted.
@@ -82,6 +87,8 @@ pub(crate) struct Checkpoint {
     changed: Vec<Changed>,
     tombstones: QueueChange,
     ledger: Arc<LedgerChanges>,
+    /// What the mover has done, if the store has drives.
+    moved: Option<Vec<Moved>>,
     /// The reads that need the index as it is before this checkpoint.
     lookups: Lookups,
     /// The addresses that are reserved for the memtable's fragments.
@@ -101,6 +108,9 @@ pub(crate) struct Outcome {
     pub stranded_bytes: u64,
     pub carried_holes: Vec<Hole>,
     pub carried_inodes: Vec<InodeId>,
+    pub segments: Vec<SegmentRow>,
+    /// The rows among which the mover may find new pieces.
+    pub movable: Keys,
 }
 
 impl Checkpoint {
@@ -123,12 +133,37 @@ impl Checkpoint {
             mark,
             options,
             ledger: Arc::default(),
+            moved: None,
             outcome: None,
         }
     }
 
     pub(crate) fn with_ledger(self, ledger: Arc<LedgerChanges>) -> Self {
         Self { ledger, ..self }
+    }
+
+    pub(crate) fn with_moved(self, moved: Option<Vec<Moved>>) -> Self {
+        Self { moved, ..self }
+    }
+
+    /// The rows of the large files' new spans, with enough of their neighbours to tell whether they make a long run.
+    fn movable(&self) -> Keys {
+        let (near, mut keys) = (self.options.moved_stripes_min, Keys::new());
+        for ((inode, delta), changed) in self.memtable.deltas().zip(&self.changed) {
+            let metadata = &changed.state.replica().metadata;
+            // A repair gives a copy its metadata last.
+            if self.moved.is_some()
+                && (metadata.stripes >= near
+                    || metadata.life != Life::Alive
+                    || changed.state.replica().replica_state.partial)
+            {
+                let written = delta.spans().iter().filter(|span| span.place != Place::Hole);
+                let around = written
+                    .map(|it| it.stripes.start.saturating_sub(near)..it.stripes.end.saturating_add(near));
+                keys.extend(RangeSet::from_iter(around).iter().map(|stripes| row::spans(inode, stripes)));
+            }
+        }
+        keys
     }
 
     /// All bulk fragments below this address must be synced before the checkpoint runs, since its rows name them.
@@ -155,6 +190,7 @@ impl Checkpoint {
             lock_keys::update(storage, inode, delta, &mut writes.batch)?;
             writes.add_spans(inode, delta)?;
         }
+        self.moved.iter().flatten().try_for_each(|moved| writes.add_moved(moved))?;
         writes.change_queue(&self.tombstones);
         self.ledger.write(storage, &mut writes.batch)?;
         assert!(writes.pack.end() <= self.room.end, "the addresses beyond the room belong to later writes");
@@ -168,7 +204,7 @@ impl Checkpoint {
         mark.freed.extend(freed.iter().cloned());
         mark.freed.truncate(FREED_NOTED_MAX);
         writes.set::<format::Mark>(row::mark(), Some(&mark));
-        writes.segments.write(storage, &mut writes.batch)?;
+        let segments = writes.segments.write(storage, &mut writes.batch)?;
 
         writes.pack.write(storage)?;
         self.lookups.complete(storage)?;
@@ -180,8 +216,16 @@ impl Checkpoint {
         }
         let (inodes, written_bytes) = (self.changed.len() as u64, writes.pack.bytes());
         let Mark { stranded_bytes, carried_holes, carried_inodes, .. } = mark;
-        self.outcome =
-            Some(Outcome { inodes, written_bytes, freed, stranded_bytes, carried_holes, carried_inodes });
+        self.outcome = Some(Outcome {
+            inodes,
+            written_bytes,
+            freed,
+            stranded_bytes,
+            carried_holes,
+            carried_inodes,
+            segments,
+            movable: self.movable(),
+        });
         Ok(())
     }
 
@@ -284,6 +328,22 @@ impl Writes<'_> {
         Ok(())
     }
 
+    /// Gives a row its new address, unless this checkpoint or an earlier one has changed the row since the mover read it.
+    fn add_moved(&mut self, Moved { key, old, new }: &Moved) -> Result<()> {
+        let is_unchanged = !self.batch.contains_key(&key[..])
+            && unless_planted!(
+                self.storage.get::<format::Span>(key)?.as_ref() == Some(old),
+                "move-rows-that-have-changed",
+                true
+            );
+        self.segments.add(new);
+        if is_unchanged {
+            self.set::<format::Span>(key.to_vec(), Some(new));
+        }
+        if is_unchanged { old } else { new }.addresses().into_iter().for_each(|unused| self.free(unused));
+        Ok(())
+    }
+
     /// Counts a span that is new to the index, and returns it as its row is to have it.
     fn place(&mut self, inode: InodeId, span: Span) -> Span {
         let span = self.pack.add(inode, span);
@@ -331,6 +391,8 @@ impl Writes<'_> {
             }
         }
         for (block, bytes) in partly {
+            // Only flash is repacked.
+            let stranded_bytes = if is_on_flash(block * BLOCK) { &mut *stranded_bytes } else { &mut 0 };
             *stranded_bytes += bytes;
             let bytes = bytes + self.storage.get::<u64>(&row::dead(block))?.unwrap_or(0);
             self.set::<u64>(row::dead(block), (bytes != BLOCK).then_some(&bytes));

@@ -1,10 +1,13 @@
 //! What a store needs from a disk: a few flat files, and one ordered index.
 
+mod bay;
 mod edit_log;
 mod folder;
+mod folder_bay;
 mod lsm;
 mod postponed;
 mod tree;
+mod watched;
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, Range};
@@ -13,7 +16,9 @@ use std::{fmt, io};
 use bytes::Bytes;
 use sixfold_protocol::message::Space;
 
+pub use self::bay::{AWAY, Bay, Bays, DriveId, Found, Label};
 pub use self::folder::FolderDisk;
+pub use self::folder_bay::FolderBay;
 use crate::error::Result;
 
 /// Reads, writes and punches are of whole blocks.
@@ -110,6 +115,10 @@ pub trait Disk: Send + Sync + 'static {
     fn space(&self) -> io::Result<Space>;
     /// How many more files the disk can hold.
     fn free_files(&self) -> io::Result<u64>;
+    /// The bays, unless the store has no place for any. This touches no drive.
+    fn bays(&self) -> io::Result<Option<Bays>> {
+        Ok(None)
+    }
 }
 
 /// Rows to set, or to remove.
@@ -136,14 +145,14 @@ pub trait Index: Send + Sync {
 }
 
 /// A buffer of whole blocks that is aligned as direct I/O needs.
-pub(crate) struct Blocks {
+pub struct Blocks {
     bytes: Vec<u8>,
     start: usize,
 }
 
 impl Blocks {
     /// At least `length` zeros.
-    pub(crate) fn zeros(length: u64) -> Self {
+    pub fn zeros(length: u64) -> Self {
         let length = length.next_multiple_of(BLOCK) as usize;
         let mut bytes = vec![0; length + BLOCK as usize];
         let start = bytes.as_ptr().addr().wrapping_neg() % BLOCK as usize;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use sixfold_protocol::{FRAGMENT, InodeId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::disk::{BLOCK, Blocks, Cache, FileName};
+use crate::disk::{AWAY, BLOCK, Blocks, Cache, FileName};
 use crate::span::{CHECKSUM, Dead, Place, STRIDE, Span, not_empty};
 use crate::storage::Storage;
 
@@ -154,8 +154,8 @@ impl Pack {
         self.addresses.end.next_multiple_of(BLOCK) - self.addresses.start
     }
 
-    /// Writes and syncs the fragments.
-    pub(crate) fn write(&self, storage: &Storage) -> io::Result<()> {
+    /// The fragments as they are stored.
+    pub(crate) fn to_blocks(&self, storage: &Storage) -> Blocks {
         let mut blocks = Blocks::zeros(self.bytes());
         for (inode, span, fragments) in &self.spans {
             let Some(Range { start, end }) = span.addresses() else { continue };
@@ -169,6 +169,12 @@ impl Pack {
                 sum.copy_from_slice(&checksum(storage.seed(), *inode, stripe, span.version, body));
             }
         }
+        blocks
+    }
+
+    /// Writes and syncs the fragments.
+    pub(crate) fn write(&self, storage: &Storage) -> io::Result<()> {
+        let blocks = self.to_blocks(storage);
         let mut rest = &blocks[..];
         for (file, offsets) in segments(self.addresses.start..self.addresses.start + self.bytes()) {
             let (part, later) = rest.split_at((offsets.end - offsets.start) as usize);
@@ -189,10 +195,19 @@ pub(crate) fn read(
 ) -> Blocks {
     let mut blocks = Blocks::zeros(addresses.end - addresses.start);
     let mut rest = &mut blocks[..];
-    for (file, offsets) in segments(addresses) {
-        let (part, later) = rest.split_at_mut((offsets.end - offsets.start) as usize);
-        if let Err(error) = storage.disk().read(file, offsets.start, part, cache) {
-            tracing::error!(%error, %file, "cannot read fragments");
+    for (number, offsets) in numbered_segments(addresses) {
+        let (file, (part, later)) =
+            (FileName::Segment(number), rest.split_at_mut((offsets.end - offsets.start) as usize));
+        let read = match storage.routes().drive_of(number) {
+            Some(drive) => {
+                storage.routes().read(drive, number, offsets, cache).map(|read| part.copy_from_slice(&read))
+            }
+            None => storage.disk().read(file, offsets.start, part, cache),
+        };
+        if let Err(error) = read {
+            if error.kind() != AWAY {
+                tracing::error!(%error, %file, "cannot read fragments");
+            }
             *failure = Err(error);
         }
         rest = later;

@@ -105,12 +105,12 @@ forms! {
         5 counts: Counts, 6 queued_tombstones: Range<u64>, 7 scrub_cursor: Vec<u8>, 8 wal_secret: Option<u64>,
         #[default] 9 carried_holes: Vec<(InodeId, Range<u64>)>, #[default] 10 carried_inodes: Vec<InodeId>,
         #[default] 11 format: u32, 12 number: Sparse<u64>, 13 wal_firsts: Sparse<[u64; 2]>,
-        14 level: Sparse<Level>,
+        14 level: Sparse<Level>, 20 next_drive_segment: Sparse<u64>,
     }
     pub(crate) struct SegmentRow for segments::SegmentRow {
         0 number: u64, 1 live_bytes: u64, 2 length: u64, 3 drive: Option<DriveId>,
     }
-    struct DriveId(u64) for segments::DriveId;
+    struct DriveId(u64) for crate::DriveId;
     struct Start for wal_batch::Start { 0 file: bool, 1 number: u64 }
     struct Counts for replicas::Counts {
         0 inodes: u64, 1 files: u64, 2 tombstones: u64, 3 quarantined: u64, 4 unsettled_bytes: u64,

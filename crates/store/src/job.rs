@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::checkpoint::Checkpoint;
+use crate::drives::DriveWork;
 use crate::error::Result;
 use crate::extent_store::Pack;
 use crate::kept_copies::{Copying, Look};
@@ -18,7 +19,7 @@ use crate::wal_batch::WalBatch;
 
 /// Blocking work for a store. Several jobs may run at once and finish in any order.
 ///
-/// At most one WAL batch, two writes of bulk fragments, two prefetches and ten background jobs are out at a time. The caller must
+/// At most one WAL batch, two writes of bulk fragments, two prefetches and ten background jobs are out at a time, and with drives three more and one for each. The caller must
 /// not let a background job hold up an [urgent](Self::is_urgent) one.
 pub struct Job {
     storage: Arc<Storage>,
@@ -46,6 +47,7 @@ pub(crate) enum StoreWork {
     Superblock(Box<NumberedSuperblock>),
     Copy(Copying),
     Look(Box<Look>),
+    Drives(DriveWork),
 }
 
 impl Done {
@@ -86,7 +88,7 @@ impl Done {
 impl StoreWork {
     /// Whether it may run while the store is being copied.
     pub(crate) fn is_read(&self) -> bool {
-        matches!(self, Self::Prefetch(_))
+        matches!(self, Self::Prefetch(_) | Self::Drives(_))
     }
 
     fn run(&mut self, storage: &Storage) -> Result<()> {
@@ -107,6 +109,7 @@ impl StoreWork {
                 storage.test_reads();
                 superblock.write(storage.disk(), storage.seed())
             }
+            Self::Drives(work) => work.run(storage),
             Self::Copy(copying) => {
                 copying.run(storage.disk());
                 Ok(())

@@ -15,6 +15,7 @@ mod capacity;
 mod checkpoint;
 mod debts;
 mod disk;
+mod drives;
 mod error;
 mod extent_store;
 mod format;
@@ -50,7 +51,10 @@ mod wal_batch;
 
 pub use annals::Annals;
 pub use debts::DebtBook;
-pub use disk::{BLOCK, Batch, Cache, Disk, FileName, FolderDisk, Index, OtherStores, Scan};
+pub use disk::{
+    AWAY, BLOCK, Batch, Bay, Bays, Blocks, Cache, Disk, DriveId, FileName, FolderBay, FolderDisk, Found,
+    Index, Label, OtherStores, Scan,
+};
 pub use error::StoreError;
 pub use format::FORMAT;
 pub use identity::Identity;

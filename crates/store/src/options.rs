@@ -33,6 +33,14 @@ pub struct Options {
     pub scrub_bytes_per_second: u64,
     /// The pause between two passes of the scrub.
     pub scrub_rest: Duration,
+    /// How long fragments rest on flash before they move to a drive, unless the flash is filling.
+    pub move_after: Duration,
+    /// Fewer neighbouring stripes than this stay on flash while it has room.
+    pub moved_stripes_min: u64,
+    /// About this much is written to one drive at a time.
+    pub piece_bytes: u64,
+    /// How long a drive may be missing or hang before what it held is rebuilt.
+    pub drive_patience: Duration,
     /// How long the server keeps a copy in quarantine, unless it runs out of room.
     pub quarantine: Duration,
     /// Replays a WAL of format 7, in which a user can have forged batches. Otherwise such a store is refused.
@@ -57,6 +65,10 @@ impl Default for Options {
             reserve_bytes: 1 << 30,
             scrub_bytes_per_second: 16 << 20,
             scrub_rest: Duration::from_secs(600),
+            move_after: Duration::from_secs(30),
+            moved_stripes_min: 64,
+            piece_bytes: 8 << 20,
+            drive_patience: Duration::from_secs(600),
             quarantine: Duration::from_hours(24),
             replay_old_wal: false,
             is_backup: false,
@@ -105,6 +117,10 @@ impl Options {
             reserve_bytes: 1 << 20,
             scrub_bytes_per_second: 256 << 10,
             scrub_rest: Duration::from_secs(5),
+            move_after: Duration::from_millis(300),
+            moved_stripes_min: 1,
+            piece_bytes: 8 << 10,
+            drive_patience: Duration::from_secs(5),
             quarantine: Duration::from_secs(20),
             replay_old_wal: false,
             is_backup: false,

@@ -10,7 +10,7 @@ use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::runs::Fragments;
 use sixfold_protocol::{FRAGMENT, InodeId, is_planted};
 
-use crate::disk::{BLOCK, Cache};
+use crate::disk::{AWAY, BLOCK, Cache};
 use crate::error::Result;
 use crate::extent_store;
 use crate::lookup::Lookup;
@@ -128,6 +128,10 @@ fn gather(
         }
     }
     runs.flush();
+    // Nothing is known to be wrong with the fragments on a drive that is only away.
+    if failure.as_ref().is_err_and(|error| error.kind() == AWAY) {
+        return runs.fragments;
+    }
     let mut bad: RangeSet<u64> = spans.iter().map(|span| span.stripes.clone()).collect();
     runs.fragments.spans().for_each(|good| bad.remove(good));
     bad.into_iter().for_each(|stripes| storage.report_bad_fragments(inode, stripes));

@@ -19,6 +19,7 @@ use sixfold_protocol::runs::Fragments;
 use sixfold_protocol::{FRAGMENT, InodeId, Instant};
 
 use crate::disk::{BLOCK, Cache};
+use crate::drives::is_on_flash;
 use crate::error::Result;
 use crate::format::{self, row};
 use crate::reclaim::ReadGuard;
@@ -256,8 +257,9 @@ struct Regions(BTreeMap<u64, u64>);
 impl Regions {
     /// Whether a span is no larger than a region, and has an end in one that should be emptied.
     fn is_fragmented(&mut self, storage: &Storage, span: &Span) -> Result<bool> {
-        let Some(stored) =
-            span.addresses().filter(|stored| stored.end - stored.start <= REGION_BLOCKS * BLOCK)
+        let Some(stored) = span
+            .addresses()
+            .filter(|stored| is_on_flash(stored.start) && stored.end - stored.start <= REGION_BLOCKS * BLOCK)
         else {
             return Ok(false);
         };
@@ -279,7 +281,9 @@ impl Regions {
 
 /// Whether a span is small, and lies in a block of which much is dead.
 fn pins_dead_block(storage: &Storage, span: &Span) -> Result<bool> {
-    let Some(stored) = span.addresses().filter(|stored| stored.end - stored.start <= 2 * BLOCK) else {
+    let Some(stored) =
+        span.addresses().filter(|stored| is_on_flash(stored.start) && stored.end - stored.start <= 2 * BLOCK)
+    else {
         return Ok(false);
     };
     let dead = |address: u64| storage.get::<u64>(&row::dead(address / BLOCK));

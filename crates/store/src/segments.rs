@@ -11,7 +11,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use sixfold_format::Form;
 
-use crate::disk::{Batch, FileName};
+use crate::disk::{Batch, DriveId, FileName};
 use crate::error::Result;
 use crate::extent_store::numbered_segments;
 use crate::format::{self, row};
@@ -32,13 +32,8 @@ pub(crate) struct SegmentRow {
     /// The file is at least this long. Once a file's loss has been noted, nothing is expected of it, and this is 0.
     pub length: u64,
     /// The drive that has the file, and so every address in it. Without one, the store's own folder has it.
-    /// No level has drives yet.
     pub drive: Option<DriveId>,
 }
-
-/// Names a drive, wherever it is mounted.
-#[derive(Clone, Copy)]
-pub(crate) struct DriveId(pub u64);
 
 /// What one commit does to the segments' rows, by number.
 #[derive(Default)]
@@ -68,16 +63,20 @@ impl SegmentChanges {
         }
     }
 
-    pub(crate) fn write(self, storage: &Storage, batch: &mut Batch) -> Result<()> {
+    /// Returns the new rows, and those that are removed as rows without live bytes.
+    pub(crate) fn write(self, storage: &Storage, batch: &mut Batch) -> Result<Vec<SegmentRow>> {
+        let mut rows = Vec::new();
         for (number, change) in self.0 {
             let old = storage.get::<format::SegmentRow>(&row::segment(number))?;
-            let (live_bytes, length, drive) =
-                old.map_or((0, 0, None), |old| (old.live_bytes, old.length, old.drive));
+            let (live_bytes, length, drive) = old.map_or((0, 0, storage.routes().drive_of(number)), |old| {
+                (old.live_bytes, old.length, old.drive)
+            });
             let live_bytes = (live_bytes + change.added_bytes).saturating_sub(change.removed_bytes);
             let length = length.max(change.length);
-            batch.extend([SegmentRow { number, live_bytes, length, drive }.to_write()]);
+            rows.push(SegmentRow { number, live_bytes, length, drive });
         }
-        Ok(())
+        batch.extend(rows.iter().map(|row| row.to_write()));
+        Ok(rows)
     }
 }
 
@@ -103,8 +102,9 @@ impl SegmentRow {
 pub(crate) fn check(storage: &Storage, superblock: &mut SuperblockFile) -> Result<SegmentChecker> {
     let files = BTreeSet::from_iter(storage.disk().files()?);
     let segments = storage.values::<format::SegmentRow>(row::all(row::Kind::Segment));
+    let on_flash = segments.filter(|row| !row.as_ref().is_ok_and(|row| row.drive.is_some()));
     let (mut lost, mut unopened) = (Batch::new(), Vec::new());
-    for (age, segment) in segments.collect::<Result<Vec<_>>>()?.into_iter().rev().enumerate() {
+    for (age, segment) in on_flash.collect::<Result<Vec<_>>>()?.into_iter().rev().enumerate() {
         if age >= CHECKED_AT_ONCE && files.contains(&FileName::Segment(segment.number)) {
             unopened.push(segment.number);
         } else if segment.is_lost(storage)? {

@@ -14,6 +14,7 @@ use sixfold_format::Form;
 use sixfold_protocol::InodeId;
 
 use crate::disk::{BLOCK, Batch, Blocks, Disk, FileName, Index};
+use crate::drives::Routes;
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
 use crate::span::Span;
@@ -32,6 +33,7 @@ pub(crate) struct Storage {
     // Before `disk`, so that it is closed before the folder is unlocked.
     index: Box<dyn Index>,
     disk: Arc<dyn Disk>,
+    routes: Routes,
     seed: u64,
     bad_fragments: Mutex<BadFragments>,
     is_read_test_due: AtomicBool,
@@ -46,12 +48,24 @@ struct BadFragments {
 
 impl Storage {
     pub(crate) fn open(disk: Arc<dyn Disk>, seed: u64) -> Result<Self> {
-        let (bad_fragments, is_read_test_due, reads_fail) = Default::default();
-        Ok(Self { index: disk.open_index()?, disk, seed, bad_fragments, is_read_test_due, reads_fail })
+        let (routes, bad_fragments, is_read_test_due, reads_fail) = Default::default();
+        Ok(Self {
+            index: disk.open_index()?,
+            disk,
+            routes,
+            seed,
+            bad_fragments,
+            is_read_test_due,
+            reads_fail,
+        })
     }
 
     pub(crate) fn disk(&self) -> &dyn Disk {
         &*self.disk
+    }
+
+    pub(crate) fn routes(&self) -> &Routes {
+        &self.routes
     }
 
     /// Stands for the volume and the server in every checksum, so that no other store's bytes pass.

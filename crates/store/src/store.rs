@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::Serialize;
+use sixfold_protocol::drive::DriveHealth;
 use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::generation::{Superblock, Synced};
 use sixfold_protocol::inventory::{self, Scope};
@@ -17,6 +18,7 @@ use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, Version, unless_plant
 use crate::capacity::Capacity;
 use crate::checkpoint::{Checkpoint, Mark};
 use crate::disk::{Disk, FileName, OtherStores};
+use crate::drives::{Drives, Flash};
 use crate::error::Result;
 use crate::extent_store::{ExtentStore, SEGMENT};
 use crate::format::row;
@@ -85,6 +87,9 @@ pub struct Store {
     /// How many jobs that may write are out.
     writing_jobs: usize,
     kept_copies: KeptCopies,
+    drives: Drives,
+    /// Whether its peers have shown that it is no old copy.
+    is_intact: bool,
     stats: Stats,
 }
 
@@ -138,6 +143,8 @@ impl Store {
         let mut store = Self {
             capacity: Capacity::new(space, options.reserve_bytes),
             kept_copies: KeptCopies::new(storage.disk().other_stores()?),
+            drives: Drives::open(storage.clone(), identity, options, mark.next_drive_segment)?,
+            is_intact: false,
             storage,
             options: options.for_disk(space.total_bytes),
             verifier: Verifier::new(superblock.notes().is_some_and(|notes| notes.is_unverified)),
@@ -162,7 +169,7 @@ impl Store {
             writing_jobs: 0,
             stats: Stats::default(),
         };
-        store.reclaimer.handle_checkpoint(mark.freed, mark.extent_store_end);
+        store.reclaim(mark.freed, Vec::new(), mark.extent_store_end);
         let mut checkpoint = store.freeze();
         store.superblock.allow_now(store.checkpoint, &store.storage)?;
         checkpoint.run(&store.storage)?;
@@ -399,9 +406,29 @@ impl Store {
         self.verifier.is_active()
     }
 
-    /// Whether jobs are still opening the older segments. If one is damaged, the store becomes unverified.
-    pub fn is_checking_segments(&self) -> bool {
-        self.segment_checker.is_active()
+    /// Whether jobs are still opening the older segments, a drive is unchecked, or fragments are owed for one.
+    pub fn may_lack_fragments(&self) -> bool {
+        self.segment_checker.is_active() || self.drives.may_lack_fragments()
+    }
+
+    /// Says whether the store is known to be neither old nor damaged. Until it is, nothing is freed on its drives.
+    pub fn set_intact(&mut self, is_intact: bool) {
+        self.is_intact = is_intact;
+    }
+
+    /// Each drive, and each bay that has none.
+    pub fn drives(&self) -> Vec<DriveHealth> {
+        self.drives.health()
+    }
+
+    fn flash(&self) -> Flash {
+        let OtherStores { damaged, kept, .. } = self.other_stores();
+        Flash {
+            end: self.extent_store.first_unwritten(),
+            pressure: self.unclaimed().pressure(),
+            is_intact: self.is_intact,
+            has_copies: !(damaged.is_empty() && kept.is_empty()),
+        }
     }
 
     /// Has a job read the next fragments of an unverified store, unless one is doing so. The bad ones are
@@ -410,11 +437,16 @@ impl Store {
         if let Some(step) = self.verifier.poll_step(self.reclaimer.guard()) {
             self.jobs.push(StoreWork::Verify(step));
         }
+        self.drives
+            .poll_owed(self.flash())
+            .into_iter()
+            .for_each(|work| self.jobs.push(StoreWork::Drives(work)));
     }
 
     /// Takes note that all reported fragments have been dealt with. If none is left to read, the store is verified.
     pub fn handle_repaired(&mut self) {
         self.verifier.end_if_all_read();
+        self.drives.handle_repaired();
     }
 
     /// For each bucket, a digest of its [`inventory`](Self::inventory): last versions and partial marks.
@@ -523,6 +555,10 @@ impl Store {
         let (total_bytes, free_bytes) = (self.capacity.total_bytes(), self.unclaimed().free_bytes());
         let (spare_bytes, exhausted) = (self.unclaimed().spare_bytes(), !self.unclaimed().is_above_floor());
         let reclaiming = free_bytes == 0 && self.is_reclaiming();
+        let (on_drives, free_on_drives) = self.drives.space();
+        // Every write lands on flash.
+        let (total_bytes, free_bytes) =
+            (total_bytes + on_drives, if free_bytes == 0 { 0 } else { free_bytes + free_on_drives });
         Space { total_bytes, free_bytes, spare_bytes, reclaiming, exhausted }
     }
 
@@ -561,12 +597,15 @@ impl Store {
     pub fn tick(&mut self, now: Instant) {
         self.capacity.measure(&self.storage);
         self.kept_copies.tick(now);
+        self.drives.tick(now);
         let has_changes = self.memtables.active().deltas().len() > 0
             || self.replicas.tombstones().has_fresh()
+            || self.drives.unsaved().is_some()
             || self.scrubber.needs_checkpoint();
         // Whoever deletes a large file expects its space soon, also on a server that is never idle.
-        let frees_much =
-            self.memtables.active().deleted_stripes() >= self.options.much_deleted_bytes() / FRAGMENT as u64;
+        let moved_stripes = self.drives.unsaved().map_or(0, |(bytes, _)| bytes / FRAGMENT as u64);
+        let frees_much = self.memtables.active().deleted_stripes().max(moved_stripes)
+            >= self.options.much_deleted_bytes() / FRAGMENT as u64;
         let age_max = has_changes.then_some(if frees_much { self.options.idle } else { self.options.age });
         if self.timer.is_due(now, self.wal.serial(), age_max, &self.options) {
             self.begin_checkpoint();
@@ -624,6 +663,7 @@ impl Store {
             .or_else(|| self.replicas.poll_prefetch(&mut self.prefetcher).map(StoreWork::Prefetch))
             .or_else(|| self.jobs.pop(&self.extent_store, is_checkpoint_allowed))
             .or_else(|| self.reclaimer.poll_punch().map(StoreWork::Punch))
+            .or_else(|| self.poll_drives())
             .or_else(|| self.poll_repack())
             .or_else(|| {
                 self.segment_checker.poll_check(|| self.reclaimer.guard()).map(StoreWork::CheckSegments)
@@ -631,6 +671,11 @@ impl Store {
             .or_else(|| {
                 Some(StoreWork::Look(Box::new(self.kept_copies.poll_look(self.unfinished_segment())?)))
             })
+    }
+
+    fn poll_drives(&mut self) -> Option<StoreWork> {
+        let flash = (!self.drives.is_unused()).then(|| self.flash())?;
+        self.drives.poll_work(flash, || self.reclaimer.guard()).map(StoreWork::Drives)
     }
 
     /// Takes note of a finished job. A write that found the disk full is kept, and tried again later.
@@ -691,6 +736,7 @@ impl Store {
                 }
             }
             StoreWork::Superblock(written) => self.superblock.handle_written(*written),
+            StoreWork::Drives(work) => self.drives.handle_done(work, self.memtables.dead()),
             StoreWork::Copy(copying) => self.kept_copies.handle_copied(copying),
             StoreWork::Look(look) => self.kept_copies.handle_look(*look),
         }
@@ -703,6 +749,7 @@ impl Store {
         self.wal.bytes() >= self.options.wal_bytes.min(self.unclaimed().wal_bytes().max(1))
             || self.memtables.active().deltas().len() >= self.options.changed_inodes
             || self.memtables.active().has_carried()
+            || self.drives.unsaved().is_some_and(|(bytes, rows)| bytes > free_bytes / 4 || rows >= self.options.deleted_rows)
             // Bulk fragments take next to no room in the WAL, but may replace as many that only a checkpoint frees.
             || self.memtables.active().bulk_bytes() > free_bytes / 4
             || free_bytes == 0 && self.memtables.active().may_free() && !self.repacker.is_running()
@@ -730,7 +777,8 @@ impl Store {
             start: self.wal.switch_files(self.options.wal_kept_bytes()),
             serial: self.wal.serial(),
             extent_store_end: room.end,
-            freed: self.reclaimer.backlog(),
+            freed: self.reclaimer.backlog().into_iter().chain(self.drives.backlog()).collect(),
+            next_drive_segment: self.drives.next_segment(),
             stranded_bytes: self.repacker.stranded_bytes(),
             counts: self.replicas.counts(),
             queued_tombstones: tombstones.rows.clone(),
@@ -751,6 +799,7 @@ impl Store {
             self.options,
         )
         .with_ledger(self.ledger.freeze())
+        .with_moved((!self.drives.is_unused()).then(|| self.drives.begin_checkpoint()))
     }
 
     fn finish_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {
@@ -760,11 +809,17 @@ impl Store {
         self.replicas.finish_checkpoint();
         self.scrubber.handle_checkpoint();
         self.repacker.handle_checkpoint(outcome.stranded_bytes);
-        self.reclaimer.handle_checkpoint(outcome.freed, extent_store_end);
+        let unused = self.drives.finish_checkpoint(outcome.segments, outcome.movable, extent_store_end);
+        self.reclaim(outcome.freed, unused, extent_store_end);
         self.stats.checkpoints += 1;
         self.stats.index_writes += outcome.inodes;
         self.count_extent_store_bytes(outcome.written_bytes);
         self.replicas.carry(&outcome.carried_inodes, &outcome.carried_holes, &mut self.memtables)
+    }
+
+    fn reclaim(&mut self, mut freed: Vec<Range<u64>>, unused_segments: Vec<u64>, extent_store_end: u64) {
+        self.drives.handle_freed(&mut freed, unused_segments, &self.reclaimer.guard());
+        self.reclaimer.handle_checkpoint(freed, extent_store_end);
     }
 
     /// A checkpoint that finishes during a step of repacking wastes the step, so the two take turns.
@@ -786,6 +841,7 @@ impl Store {
         let may_free = self.memtables.may_free()
             || self.storage.is_purging()
             || self.jobs.is_compacting()
+            || self.drives.may_free_flash()
             || self.repacker.is_running()
             || self.wants_repacking();
         self.reclaimer.has_backlog() || may_free && !self.jobs.is_stalled()

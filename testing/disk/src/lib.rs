@@ -3,6 +3,7 @@
 //! [`LoopDisk`] is for the faults that only a real file system has.
 
 mod loop_disk;
+mod memory_bay;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -13,9 +14,10 @@ use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use sixfold_protocol::message::Space;
-use sixfold_store::{BLOCK, Batch, Cache, Disk, FileName, Index, OtherStores, Scan, StoreError};
+use sixfold_store::{BLOCK, Batch, Bay, Bays, Cache, Disk, FileName, Index, OtherStores, Scan, StoreError};
 
 pub use crate::loop_disk::LoopDisk;
+pub use crate::memory_bay::{DriveFault, MemoryBay, MemoryDrive};
 
 type Result<T> = std::result::Result<T, StoreError>;
 
@@ -60,6 +62,7 @@ struct Drive {
     kept_bytes: u64,
     rows_read: u64,
     deleted_rows_passed: u64,
+    bays: Vec<MemoryBay>,
 }
 
 impl MemoryDisk {
@@ -145,10 +148,27 @@ impl MemoryDisk {
         self.0.lock().contents.clone()
     }
 
+    /// Gives the server one more bay, which is empty. It must have its first before its store opens.
+    pub fn add_bay(&self) -> MemoryBay {
+        let bay = MemoryBay::default();
+        self.0.lock().bays.push(bay.clone());
+        bay
+    }
+
+    /// Those bays. No snapshot covers them.
+    pub fn memory_bays(&self) -> Vec<MemoryBay> {
+        self.0.lock().bays.clone()
+    }
+
     /// Puts a copy back.
     pub fn restore(&self, snapshot: &Snapshot) {
         let drive = &mut *self.0.lock();
-        *drive = Drive { contents: snapshot.clone(), capacity: drive.capacity, ..Drive::default() };
+        *drive = Drive {
+            contents: snapshot.clone(),
+            capacity: drive.capacity,
+            bays: drive.bays.clone(),
+            ..Drive::default()
+        };
     }
 
     /// The copy that the store has last kept of itself.
@@ -324,6 +344,12 @@ impl Disk for MemoryDisk {
 
     fn free_files(&self) -> io::Result<u64> {
         Ok(u64::MAX)
+    }
+
+    fn bays(&self) -> io::Result<Option<Bays>> {
+        let named = |(number, bay): (usize, _)| (number.to_string(), Arc::new(bay) as Arc<dyn Bay>);
+        Ok(Some(Bays::from_iter(self.memory_bays().into_iter().enumerate().map(named)))
+            .filter(|it| !it.is_empty()))
     }
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use sixfold_disk::DriveFault;
 use sixfold_protocol::SET_SIZE;
 use sixfold_protocol::timing::LEASE_MAX;
 
@@ -47,6 +48,12 @@ pub(crate) enum Fault {
     BadLink,
     /// Each client loses a server, and no two of six lose the same.
     MissedServers,
+    /// One of a server's drives, for a while.
+    Drive(DriveFault),
+    /// One of a server's drives is unmounted for a while.
+    MissingDrive,
+    /// A server gets a new drive, and an old one is drained.
+    DrainedDrive,
 }
 
 /// What ends a fault.
@@ -57,6 +64,7 @@ pub(crate) enum Remedy {
     Unblock(Vec<(NodeId, NodeId)>),
     FixDisk(NodeId),
     FixLink(NodeId),
+    FixDrives(NodeId),
 }
 
 impl Fault {
@@ -85,6 +93,19 @@ impl Fault {
         Self::Forget(Damage::FlippedBits),
         Self::Ambush,
         Self::UnseenRestart,
+    ];
+
+    pub(crate) const OF_DRIVES: &[Self] = &[
+        Self::Drive(DriveFault::Hangs),
+        Self::Drive(DriveFault::IsDead),
+        Self::Drive(DriveFault::FailsReads),
+        Self::Drive(DriveFault::FailsWrites),
+        Self::Drive(DriveFault::IsFull),
+        Self::MissingDrive,
+        Self::DrainedDrive,
+        Self::Forget(Damage::LostDrive),
+        Self::Forget(Damage::ReplacedDrive),
+        Self::Forget(Damage::OldDrive),
     ];
 
     /// The ways in which one node can be lost to all the others.
@@ -156,6 +177,15 @@ impl Fault {
                 let misses = |client, missed| client >= servers && missed == (client + server) % SET_SIZE;
                 return block(world, |from, to| misses(from, to) || both_ways && misses(to, from));
             }
+            Self::Drive(fault) => {
+                world.drive(server).any_bay().set_fault(Some(fault));
+                return vec![Remedy::FixDrives(server)];
+            }
+            Self::MissingDrive => {
+                world.drive(server).unmount_any();
+                return vec![Remedy::FixDrives(server)];
+            }
+            Self::DrainedDrive => world.drive(server).drain_any(),
             Self::BreakConnections => world.network.break_some(rng.pick(&[1, 3, 10])),
             Self::StallConnections => world.network.stall_some(rng.pick(&[2, 5])),
             Self::DeadConnection => world.network.kill_one(&some_of_set(server, SET_SIZE, rng)[1..]),
@@ -181,7 +211,7 @@ impl Remedy {
     pub(crate) fn harm(&self) -> Option<Harm> {
         match self {
             Self::Start(_) | Self::Resume(_) => None,
-            Self::FixDisk(node) | Self::FixLink(node) => Some(Harm::Node(*node)),
+            Self::FixDisk(node) | Self::FixLink(node) | Self::FixDrives(node) => Some(Harm::Node(*node)),
             Self::Unblock(pairs) => Some(Harm::Links(pairs.clone())),
         }
     }
@@ -192,6 +222,7 @@ impl Remedy {
             Self::Resume(node) => world.resume(node),
             Self::Unblock(pairs) => world.network.unblock(&pairs),
             Self::FixDisk(node) => world.drive(node).fix(),
+            Self::FixDrives(node) => world.drive(node).fix_drives(),
             Self::FixLink(node) => world.network.set_flaw(node, None),
         }
     }

@@ -99,6 +99,8 @@ pub enum Runs {
     Upgrades,
     /// Only one in which two sets live through many healed mishaps in turn, which no seed draws.
     Lives,
+    /// Only one in which the servers have drives, which fail too. No seed draws it.
+    Drives,
 }
 
 /// What came of many seeds.
@@ -122,6 +124,7 @@ pub fn simulate(seed: u64, runs: Runs, detail: Detail) -> Report {
         Runs::Limps => run::run_limps,
         Runs::Upgrades => run::run_upgrade,
         Runs::Lives => run::run_long_life,
+        Runs::Drives => run::run_drives,
     };
     catch_unwind(|| run(seed, detail)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

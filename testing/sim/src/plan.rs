@@ -41,6 +41,8 @@ pub(crate) struct Plan {
     pub(crate) disk_micros: u64,
     /// Steady clocks differ in rate by as much as the protocol allows, instead of by as much as NTP does.
     pub(crate) clocks_drift: bool,
+    /// How many drives each server has beside its flash.
+    pub(crate) drives: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -197,6 +199,17 @@ impl Plan {
         Self { scenario, peeks_per_second, clocks_drift, ..Self::draw_plain(rng) }
     }
 
+    /// The plan of a run in which files move to drives, and those fail among other things.
+    pub(crate) fn for_drives(rng: &mut Rng) -> Self {
+        let mut faults = Vec::from_iter((0..rng.usize(1..4)).map(|_| rng.pick(Fault::OF_DRIVES)));
+        faults.extend((0..rng.usize(..4)).map(|_| rng.pick(Fault::ALL)));
+        let mut plan =
+            Self { scenario: Scenario::Storm(faults), drives: rng.u64(1..=3), ..Self::draw_plain(rng) };
+        plan.moves.extend(Move::ON_FILES);
+        // A client that has a file in its cache reads no drive.
+        Self { peeks_per_second: 15, cache_bytes: rng.pick(&[16 << 10, 16 << 10, 64 << 20]), ..plan }
+    }
+
     pub(crate) fn has_popular_names(&self) -> bool {
         matches!(self.moves[..], [Move::Contend(_), ..])
     }
@@ -300,6 +313,7 @@ impl Plan {
             network_micros: rng.scale(100..2_000),
             disk_micros: rng.scale(100..4_000),
             clocks_drift: false,
+            drives: 0,
         }
     }
 }

@@ -116,6 +116,13 @@ fn a_long_life_within_the_fault_budget_costs_no_mend_and_hides_no_restore() {
 }
 
 #[test]
+fn promises_hold_while_drives_fail() {
+    let summary = simulate_all(0..150, Runs::Drives, 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert_reached(&summary, &["disk.lostdrive", "disk.replaceddrive", "disk.olddrive", "disk.empty"]);
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     REGRESSIONS.concat().into_par_iter().for_each(|seed| {
         assert_eq!(simulate(seed, Runs::Drawn, Detail::Silent).verdict, Ok(()), "seed {seed}");

@@ -187,7 +187,12 @@ forms! {
         40 reads_fail: Sparse<bool>, 41 is_left_behind: Sparse<bool>,
         54 dispute: Option<u64>, 55 last_kept_at: Instant,
         60 damaged_stores: Sparse<Vec<String>>, 61 kept_copies: Sparse<Vec<String>>,
+        160 drives: Sparse<Vec<DriveHealth>>,
     }
+    struct DriveHealth for crate::drive::DriveHealth {
+        0 name: String, 1 state: DriveState, 2 total_bytes: u64, 3 free_bytes: u64, 4 held_bytes: u64, 5 owed_bytes: u64,
+    }
+    enum DriveState for crate::drive::DriveState { 0 Working, 1 Draining, 2 Failing, 3 Away, 4 Unformatted, 5 Foreign }
 
     struct VolumeId(u64) for id::VolumeId;
     pub struct TermId(u64) for id::TermId;

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rangemap::{RangeMap, RangeSet};
+use sixfold_protocol::drive::DriveState;
 use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::generation::Superblock;
 use sixfold_protocol::item::{Key, Page};
@@ -19,7 +20,16 @@ pub(super) struct Folder {
 
 impl Folder {
     pub(super) fn open(path: &Path, identity: Identity, options: Options) -> Result<Self> {
-        let store = Store::open(FolderDisk::open_formatted(path)?, identity, options)?;
+        let drives = Some(path.with_file_name("drives")).filter(|it| it.exists());
+        let store =
+            Store::open(FolderDisk::open_formatted(path)?.with_drives(drives.as_deref()), identity, options)?;
+        let away =
+            store.drives().iter().filter(|it| it.state == DriveState::Away && it.held_bytes > 0).count();
+        if away > 0 {
+            eprintln!(
+                "sixfold: warning: {away} drives of {identity} are missing from the backup; see --drives"
+            );
+        }
         store.check_index()?;
         Ok(Self { server: identity.server, store })
     }

@@ -10,6 +10,7 @@
 //! io-uring                  exists if they are to serve rings
 //! metrics                   the first address for metrics, if they are wanted
 //! server/I/{pid,log,data}   server I
+//! server/I/drives/J         its drive J, if it has any
 //! client/I/{pid,log}        the process that mounts mnt/I
 //! ```
 
@@ -30,14 +31,15 @@ use sixfold_fs::ops::SetAttrs;
 use sixfold_fuse::{clear_dead_mount, is_dead_mount};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, VolumeId};
+use sixfold_store::Identity;
 use sixfold_transport::random;
 
 use super::node::{self, DevProcess};
 use crate::advice::program;
 use crate::setup::{AUTHORITY, AdminDir};
 use crate::survey::Survey;
-use crate::trust;
 use crate::words::quoted;
+use crate::{drive, trust};
 
 /// The options of `sixfold mount` that are on while a file of their name exists.
 const MOUNT_SWITCHES: [&str; 2] = ["hard", "io-uring"];
@@ -53,6 +55,9 @@ pub(crate) struct Shape {
     /// Mounts, each a client of its own [default: 2].
     #[arg(long)]
     pub(crate) mounts: Option<u16>,
+    /// Give each server at least so many drives, which are folders unless you have mounted something on them [default: 0].
+    #[arg(long)]
+    pub(crate) drives: Option<u16>,
     /// The address of all the servers. Any that begins with 127 will do [default: 127.0.0.1].
     #[arg(long)]
     pub(crate) host: Option<IpAddr>,
@@ -134,6 +139,23 @@ impl Cluster {
         self.server(server.0.into()).subject().into()
     }
 
+    pub(crate) fn drives_folder(&self, server: ServerId) -> PathBuf {
+        self.data_folder(server).with_file_name("drives")
+    }
+
+    /// Makes a drive of each empty folder that is in the place for one, as an operator would have to.
+    fn add_drives(&self, volume: &Volume) -> Result<()> {
+        for server in volume.servers() {
+            for bay in fs::read_dir(self.drives_folder(server)).into_iter().flatten() {
+                let bay = bay?.path();
+                if drive::is_empty(&bay).unwrap_or(false) {
+                    drive::add(&bay, Identity { volume: volume.id(), server })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn volume(&self) -> Result<Volume> {
         Ok(Volume::load(&self.volume_file())?)
     }
@@ -170,6 +192,7 @@ impl Cluster {
     /// Starts the servers that are not running, and returns how many were started.
     pub(crate) fn start_servers(&self) -> Result<usize> {
         let volume = self.volume()?;
+        self.add_drives(&volume)?;
         // A set that is not open has never held a file.
         let first_new = if self.new_file().exists() { 0 } else { volume.open_sets() * SET_SIZE };
         let started = self.start_on(&Vec::from_iter(volume.servers()), |index| {
@@ -187,7 +210,11 @@ impl Cluster {
         node::start_all(&nodes, |place, command| {
             let index = usize::from(servers[place].0);
             command.arg("server").args(flag(index)).args(["--id", &index.to_string(), "--volume"]);
-            command.arg(self.volume_file()).args(self.metrics_flag(index)).arg("--data");
+            command.arg(self.volume_file()).args(self.metrics_flag(index));
+            let drives = self.drives_folder(servers[place]);
+            command
+                .args(drives.exists().then_some([Path::new("--drives"), &drives]).into_iter().flatten())
+                .arg("--data");
         })
     }
 
@@ -212,6 +239,7 @@ impl Cluster {
         let nodes = Vec::from_iter(copies().chain([self.client(0)]));
         let made = (copies().map(|server| server.subject().into()))
             .chain(nodes.iter().flat_map(|node| ["pid", "log"].map(|name| node.folder().join(name))))
+            .chain(copied.iter().map(|server| self.drives_folder(*server)).filter(|it| it.is_symlink()))
             .chain(credentials)
             .chain([self.volume_file(), self.read_only_file()]);
         for path in made.filter(|it: &PathBuf| it.symlink_metadata().is_ok()) {
@@ -272,6 +300,15 @@ impl Cluster {
             program(),
             quoted(&self.dir)
         );
+        for (server, drive) in
+            volume.servers().flat_map(|it| (0..shape.drives.unwrap_or(0)).map(move |drive| (it, drive)))
+        {
+            let has_started =
+                self.server(server.0.into()).is_running() && !self.drives_folder(server).exists();
+            ensure!(!has_started, "server {server} is running without drives; stop the cluster first");
+            fs::create_dir_all(self.drives_folder(server).join(drive.to_string()))
+                .context("cannot make a drive's folder")?;
+        }
         if old.is_none() {
             fs::write(self.new_file(), "").context("cannot note that the volume is new")?;
             AdminDir::create(&self.volume_file(), volume)?;

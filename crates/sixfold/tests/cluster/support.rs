@@ -63,7 +63,7 @@ impl Ran {
         assert!(phrases.iter().all(|phrase| text.contains(phrase)), "expected {phrases:?} in: {text}");
     }
 
-    fn text(&self) -> String {
+    pub(crate) fn text(&self) -> String {
         String::from_utf8_lossy(&[&self.output.stdout[..], &self.output.stderr].concat()).into_owned()
     }
 }

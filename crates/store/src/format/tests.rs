@@ -23,12 +23,12 @@ use sixfold_protocol::{
 use super::row::{self, Kind};
 use crate::checkpoint::Mark;
 use crate::record::LoggedRecord;
-use crate::segments::{DriveId, SegmentRow};
+use crate::segments::SegmentRow;
 use crate::span::{Place, Span};
 use crate::state::{InodeRow, State};
 use crate::superblock::{Notes, NumberedSuperblock};
 use crate::wal_batch::Start;
-use crate::{Aside, Counts, FORMAT, Identity, Patch, Replica, WalRecord, extent_store, format};
+use crate::{Aside, Counts, DriveId, FORMAT, Identity, Patch, Replica, WalRecord, extent_store, format};
 
 const INODE: InodeId = InodeId(0x1234_5678);
 
@@ -204,8 +204,10 @@ fn list_rows(listing: &mut Listing) {
         number: 22,
         level: Level(25),
         wal_firsts: [23, 24],
+        next_drive_segment: 0,
     };
     listing.value::<format::Mark>("mark", &mark);
+    listing.value::<format::Mark>("mark with drives", &Mark { next_drive_segment: 1, ..Mark::default() });
     listing.value::<format::InodeRow>("inode", &inode_row());
     listing.value::<format::InodeRow>("aside", &InodeRow { aside: Some(aside()), ..inode_row() });
     listing.value::<format::SegmentRow>(

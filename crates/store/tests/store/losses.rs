@@ -77,9 +77,9 @@ fn an_old_segment_is_missed_at_the_start_but_is_opened_only_afterwards() {
         let (disk, _) = written();
         (1..=300).for_each(|seq| sync(&mut open(&disk), OTHER, WalRecord::Learn(write(seq, seq..seq + 1))));
         let mut store = open(&disk);
-        assert!(store.is_checking_segments());
+        assert!(store.may_lack_fragments());
         run_jobs(&mut store);
-        assert!(!store.is_checking_segments() && !store.is_unverified());
+        assert!(!store.may_lack_fragments() && !store.is_unverified());
 
         mishap(&disk, FileName::Segment(0));
         let mut store = open(&disk);

@@ -1,6 +1,7 @@
 //! The store's promises, checked from outside.
 
 mod bounds;
+mod drives;
 mod faults;
 mod folder;
 mod forgery;

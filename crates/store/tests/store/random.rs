@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sixfold_disk::MemoryDisk;
+use sixfold_disk::{MemoryDisk, MemoryDrive};
 use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::bucket_of;
@@ -49,8 +49,9 @@ fn open(disk: &MemoryDisk) -> Store {
 
 #[test]
 fn what_was_synced_survives_power_cuts_and_all_space_comes_back() {
-    for seed in seeds(400) {
+    for (seed, drives) in seeds(400).flat_map(|seed| [(seed, 0), (seed, 2)]) {
         let disk = MemoryDisk::new();
+        (0..drives).for_each(|id| drop(disk.add_bay().swap(Some(MemoryDrive::new(IDENTITY, id)))));
         let mut run = Run::new(seed, open(&disk));
         for _ in 0..4 {
             run.work();
@@ -65,6 +66,7 @@ fn what_was_synced_survives_power_cuts_and_all_space_comes_back() {
         }
         run.erase_all();
         assert_eq!(disk.used_bytes(is_extent_store), 0);
+        assert!(disk.memory_bays().iter().all(|bay| bay.used_bytes() == 0));
         assert_eq!(open(&disk).superblock().loss, None);
     }
 }
@@ -156,7 +158,8 @@ impl History {
 }
 
 impl Run {
-    fn new(seed: u64, store: Store) -> Self {
+    fn new(seed: u64, mut store: Store) -> Self {
+        store.set_intact(true);
         let inodes = (2..2 + INODES).map(|number| InodeId(number << 12));
         let histories = inodes.map(|inode| (inode, History::of(Model::new(inode)))).collect();
         let (now, jobs, done, reads) = Default::default();

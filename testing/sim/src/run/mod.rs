@@ -133,6 +133,12 @@ pub(crate) fn run_limps(seed: u64, detail: Detail) -> Report {
     Run::new(Plan::for_limps(&mut rng), rng, detail).finish()
 }
 
+/// Runs the run in which the servers have drives.
+pub(crate) fn run_drives(seed: u64, detail: Detail) -> Report {
+    let mut rng = Rng::with_seed(seed.rotate_left(8)).fork();
+    Run::new(Plan::for_drives(&mut rng), rng, detail).finish()
+}
+
 /// Runs the two short runs about read leases.
 pub(crate) fn run_leases(seed: u64, detail: Detail) -> Report {
     let mut dice = Rng::with_seed(seed.rotate_left(16)).fork();

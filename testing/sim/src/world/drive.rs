@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use sixfold_disk::{MemoryDisk, Snapshot};
+use sixfold_disk::{MemoryBay, MemoryDisk, MemoryDrive, Snapshot};
 use sixfold_server::{Done, Job, JobQueue};
-use sixfold_store::{Disk, FileName, Format, Options};
+use sixfold_store::{Disk, FileName, Format, Identity, Options};
 
 use super::Stop;
 use crate::agenda::Agenda;
@@ -22,6 +22,12 @@ pub(crate) enum Damage {
     FlippedBits,
     /// The files of the extent store are gone.
     LostExtents,
+    /// One of its drives is gone for good.
+    LostDrive,
+    /// The same, with a new one in its place.
+    ReplacedDrive,
+    /// One of its drives is swapped for an old copy of itself.
+    OldDrive,
 }
 
 enum Stage {
@@ -44,6 +50,10 @@ pub(crate) struct Drive {
     sync_slowness: Duration,
     jobs: Agenda<Stage>,
     backup: Snapshot,
+    /// Whose the drives are, the backup of each bay's, and those that are unmounted.
+    owner: Option<Identity>,
+    old_drives: Vec<Option<MemoryDrive>>,
+    unmounted: Vec<(MemoryBay, MemoryDrive)>,
     /// What it has really synced, if it is one that lies.
     truth: Option<Snapshot>,
     /// To be done before the server next starts.
@@ -65,11 +75,43 @@ impl Drive {
             sync_slowness: Duration::ZERO,
             jobs: Agenda::new(),
             backup: Snapshot::default(),
+            owner: None,
+            old_drives: Vec::new(),
+            unmounted: Vec::new(),
             truth: lies.then(Snapshot::default),
             damage: None,
             has_misbehaved: false,
             failing: false,
         }
+    }
+
+    pub(super) fn add_drives(&mut self, owner: Identity, count: u64) {
+        self.owner = Some(owner);
+        (0..count).for_each(|_| drop(self.disk.add_bay().swap(self.new_drive())));
+    }
+
+    fn new_drive(&mut self) -> Option<MemoryDrive> {
+        Some(MemoryDrive::new(self.owner?, self.rng.u64(..)))
+    }
+
+    pub(crate) fn any_bay(&mut self) -> MemoryBay {
+        let mut bays = self.disk.memory_bays();
+        bays.swap_remove(self.rng.usize(..bays.len()))
+    }
+
+    pub(crate) fn unmount_any(&mut self) {
+        let bay = self.any_bay();
+        self.unmounted.extend(bay.swap(None).map(|drive| (bay, drive)));
+    }
+
+    pub(crate) fn drain_any(&mut self) {
+        self.any_bay().set_draining(true);
+        self.disk.add_bay().swap(self.new_drive());
+    }
+
+    pub(crate) fn fix_drives(&mut self) {
+        self.disk.memory_bays().iter().for_each(|bay| bay.set_fault(None));
+        self.unmounted.drain(..).for_each(|(bay, drive)| drop(bay.swap(Some(drive))));
     }
 
     pub(crate) fn slow_down(&mut self, by: Duration) {
@@ -114,6 +156,7 @@ impl Drive {
     /// Takes the copy that a rollback will go back to.
     pub(crate) fn back_up(&mut self) {
         self.backup = self.disk.snapshot();
+        self.old_drives = self.disk.memory_bays().iter().map(MemoryBay::copy).collect();
     }
 
     pub(super) fn submit(&mut self, job: Job, now: Duration) {
@@ -169,6 +212,12 @@ impl Drive {
             Some(Damage::LostExtents) => {
                 let files = self.disk.files().into_iter().flatten();
                 files.filter(|it| matches!(it, FileName::Segment(_))).for_each(|it| _ = self.disk.remove(it));
+            }
+            Some(Damage::LostDrive) => drop(self.any_bay().swap(None)),
+            Some(Damage::ReplacedDrive) => drop(self.any_bay().swap(self.new_drive())),
+            Some(Damage::OldDrive) => {
+                let number = self.rng.usize(..self.disk.memory_bays().len());
+                self.disk.memory_bays()[number].swap(self.old_drives.get(number).cloned().flatten());
             }
             None => {}
         }

@@ -25,6 +25,7 @@ use sixfold_protocol::machine::{Action, Event};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::query::Query;
 use sixfold_protocol::{ClientId, Clock, InodeId, SET_SIZE, ServerId, SetId, Ticket, VolumeId, is_planted};
+use sixfold_store::Identity;
 
 use self::attack::ATTACKER;
 use self::clock::MachineClock;
@@ -158,7 +159,10 @@ impl World {
         let works = self.nodes() < self.servers() + self.workers();
         let role = host.map_or(if works { Role::Client } else { Role::Admin }, Role::Server);
         let role = if read_only { Role::ReadOnly } else { role };
-        self.nodes.push(Node::new(config, role, clock, Drive::new(self.rng.fork(), disk_micros, lies)));
+        let mut drive = Drive::new(self.rng.fork(), disk_micros, lies);
+        host.into_iter()
+            .for_each(|server| drive.add_drives(Identity { volume: VolumeId(1), server }, self.plan.drives));
+        self.nodes.push(Node::new(config, role, clock, drive));
         if let (Scenario::Attack(_), Some(node)) = (&self.plan.scenario, self.nodes.last_mut()) {
             node.limits = sixfold_server::Limits::tiny();
         }

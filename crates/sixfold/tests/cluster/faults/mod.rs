@@ -5,6 +5,7 @@
 
 mod asides;
 mod clients;
+mod drives;
 mod excuses;
 mod folders;
 mod full;

@@ -1,0 +1,170 @@
+//! A real drive: a folder on a file system of its own.
+//!
+//! The drive's label is the name of that folder. No file stays open, so the drive can be unmounted at any time. And each
+//! path has the label in it, so no write can land on the empty mount point, or on another drive that is mounted there.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use rustix::fs::{Advice, OFlags};
+use sixfold_protocol::ServerId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::folder::{PRIVATE, about, file_at, if_found, punch_holes, read_blocks};
+use super::watched::WatchedThreads;
+use super::{Bay, Blocks, Cache, DriveId, FileName, Found, Label};
+use crate::Identity;
+
+const PREFIX: &str = "sixfold-drive.";
+/// An empty file of this name asks the server to empty the drive.
+const DRAINING: &str = "draining";
+
+/// A client has long asked another server by then.
+const READ_PATIENCE: Duration = Duration::from_secs(2);
+/// For all else, since giving up makes the store list the drive again.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// So many files are examined, or holes punched, in one call. Even with a seek for each, that is well within the patience.
+const SEEKS_AT_ONCE: usize = 32;
+
+/// A folder on which a drive may be mounted.
+pub struct FolderBay {
+    path: PathBuf,
+    threads: WatchedThreads,
+}
+
+impl FolderBay {
+    pub(super) fn new(path: PathBuf) -> Self {
+        Self { path, threads: WatchedThreads::default() }
+    }
+
+    /// The label of the drive in a folder, if it has one.
+    pub fn label(bay: &Path) -> io::Result<Option<Label>> {
+        let names = fs::read_dir(bay).map_err(about(bay))?.map(|entry| Ok(entry?.file_name()));
+        let names = names.collect::<io::Result<Vec<_>>>()?;
+        Ok(names.iter().filter_map(|name| parse_label(name.to_str()?)).min_by_key(|label| label.id))
+    }
+
+    /// Makes a new drive of a folder.
+    pub fn format(bay: &Path, owner: Identity) -> io::Result<()> {
+        let id = DriveId(getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?);
+        DirBuilder::new().mode(PRIVATE).create(folder_of(bay, Label { owner, id })).map_err(about(bay))?;
+        File::open(bay)?.sync_all()
+    }
+
+    /// Asks the server to empty a drive, or to use it again.
+    pub fn set_draining(bay: &Path, drive: Label, is_draining: bool) -> io::Result<()> {
+        let (folder, note) = (folder_of(bay, drive), folder_of(bay, drive).join(DRAINING));
+        if is_draining { fs::write(&note, []) } else { if_found(fs::remove_file(&note)).map(drop) }
+            .map_err(about(&note))?;
+        File::open(folder)?.sync_all()
+    }
+
+    fn path_of(&self, drive: Label, segment: u64) -> PathBuf {
+        folder_of(&self.path, drive).join(FileName::Segment(segment).to_string())
+    }
+}
+
+impl Bay for FolderBay {
+    fn look(&self) -> io::Result<Option<Found>> {
+        let bay = self.path.clone();
+        self.threads.call(PATIENCE, move || {
+            let Some(label) = if_found(Self::label(&bay))?.flatten() else { return Ok(None) };
+            let folder = folder_of(&bay, label);
+            let (metadata, space) = (folder.metadata()?, rustix::fs::statvfs(&folder)?);
+            let born = metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+            let words = [metadata.dev(), metadata.ino(), born.unwrap_or_default().as_nanos() as u64];
+            Ok(Some(Found {
+                label,
+                stamp: xxh3_64(words.map(u64::to_le_bytes).as_flattened()),
+                is_draining: folder.join(DRAINING).try_exists()?,
+                total_bytes: space.f_blocks * space.f_frsize,
+                free_bytes: space.f_bavail * space.f_frsize,
+            }))
+        })
+    }
+
+    fn segments(&self, drive: Label) -> io::Result<BTreeMap<u64, u64>> {
+        let folder = folder_of(&self.path, drive);
+        let list =
+            move || fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>();
+        let mut lengths = BTreeMap::new();
+        for paths in self.threads.call(PATIENCE, list)?.chunks(SEEKS_AT_ONCE).map(<[_]>::to_vec) {
+            let measure = |path: PathBuf| match file_at(&path)? {
+                FileName::Segment(number) => Some(path.metadata().map(|metadata| (number, metadata.len()))),
+                _ => None,
+            };
+            let measure_all = move || paths.into_iter().filter_map(measure).collect::<io::Result<Vec<_>>>();
+            lengths.extend(self.threads.call(PATIENCE, measure_all)?);
+        }
+        Ok(lengths)
+    }
+
+    fn read(&self, drive: Label, segment: u64, offsets: Range<u64>, cache: Cache) -> io::Result<Blocks> {
+        let path = self.path_of(drive, segment);
+        self.threads.call(READ_PATIENCE, move || {
+            let mut blocks = Blocks::zeros(offsets.end - offsets.start);
+            let flags = if cache == Cache::Bypass { OFlags::DIRECT } else { OFlags::empty() };
+            let opened = match File::options().read(true).custom_flags(flags.bits() as i32).open(&path) {
+                Err(error) if error.kind() == ErrorKind::InvalidInput => File::open(&path),
+                opened => opened,
+            };
+            match if_found(opened)? {
+                Some(file) => {
+                    // Clients read ahead by themselves.
+                    rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+                    read_blocks(&file, offsets.start, &mut blocks).map_err(about(&path))?;
+                }
+                None => drop(path.with_file_name("").metadata()?),
+            }
+            Ok(blocks)
+        })
+    }
+
+    fn append(&self, drive: Label, segment: u64, offset: u64, blocks: Blocks) -> io::Result<()> {
+        let path = self.path_of(drive, segment);
+        self.threads.call(PATIENCE, move || {
+            let file = to_write().create_new(offset == 0).open(&path).map_err(about(&path))?;
+            if file.metadata()?.len() != offset {
+                return Err(about(&path)(io::Error::new(ErrorKind::NotFound, "its length has changed")));
+            }
+            file.write_all_at(&blocks, offset).and_then(|()| file.sync_data()).map_err(about(&path))?;
+            if offset == 0 { File::open(path.with_file_name(""))?.sync_all() } else { Ok(()) }
+        })
+    }
+
+    fn punch(&self, drive: Label, segment: u64, offsets: Vec<Range<u64>>) -> io::Result<()> {
+        offsets.chunks(SEEKS_AT_ONCE).map(<[_]>::to_vec).try_for_each(|offsets| {
+            let path = self.path_of(drive, segment);
+            self.threads.call(PATIENCE, move || match if_found(to_write().open(&path))? {
+                // As on flash, nothing is freed through a file that somebody has linked into a copy.
+                Some(file) if file.metadata()?.nlink() == 1 => punch_holes(&file, &offsets).map(drop),
+                _ => path.with_file_name("").metadata().map(drop),
+            })
+        })
+    }
+
+    fn remove(&self, drive: Label, segment: u64) -> io::Result<()> {
+        let path = self.path_of(drive, segment);
+        self.threads.call(PATIENCE, move || if_found(fs::remove_file(path)).map(drop))
+    }
+}
+
+fn to_write() -> OpenOptions {
+    File::options().write(true).custom_flags(OFlags::NOFOLLOW.bits() as i32).clone()
+}
+
+fn folder_of(bay: &Path, Label { owner, id }: Label) -> PathBuf {
+    bay.join(format!("{PREFIX}{}.{}.{id}", owner.volume, owner.server))
+}
+
+fn parse_label(name: &str) -> Option<Label> {
+    let [volume, server, id] = Vec::from_iter(name.strip_prefix(PREFIX)?.split('.'))[..] else { return None };
+    let owner = Identity { volume: volume.parse().ok()?, server: ServerId(server.parse().ok()?) };
+    let label = Label { owner, id: DriveId(u64::from_str_radix(id, 16).ok()?) };
+    (folder_of(Path::new(""), label) == Path::new(name)).then_some(label)
+}

@@ -1,0 +1,118 @@
+//! Threads that make one drive's system calls, so that a drive which hangs takes no other thread with it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use parking_lot::Mutex;
+
+use super::AWAY;
+
+/// Enough for a drive to put its seeks in order.
+const THREADS_MAX: usize = 4;
+/// Each caller waits for its call, so only those that have been given up can add up to this many.
+const WAITING_MAX: usize = 128;
+/// A thread that has had nothing to do for this long ends.
+const IDLE_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct WatchedThreads(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    has_work: parking_lot::Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    waiting: VecDeque<Box<dyn FnOnce() + Send>>,
+    /// When each running call began, oldest first.
+    running: Vec<Instant>,
+    threads: usize,
+}
+
+impl State {
+    /// How much longer to wait, unless some call has been running for all of the `patience`. Time in the queue does not
+    /// count, since a drive that is only busy must still be read.
+    fn time_left(&self, patience: Duration) -> io::Result<Duration> {
+        let longest = self.running.first().map_or(Duration::ZERO, Instant::elapsed);
+        patience.checked_sub(longest).ok_or_else(hangs)
+    }
+}
+
+impl WatchedThreads {
+    /// A call that has been given up may still take effect later.
+    pub(super) fn call<T: Send + 'static>(
+        &self,
+        patience: Duration,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let ((answer, answered), mut state) = (mpsc::sync_channel(1), self.0.state.lock());
+        let mut time_left = state.time_left(patience)?;
+        if state.waiting.len() == WAITING_MAX {
+            return Err(hangs());
+        }
+        if state.threads < THREADS_MAX.min(state.running.len() + state.waiting.len() + 1) {
+            let shared = self.0.clone();
+            match thread::Builder::new().name("drive".into()).spawn(move || shared.serve()) {
+                Ok(_) => state.threads += 1,
+                Err(error) if state.threads == 0 => return Err(io::Error::new(AWAY, error)),
+                Err(_) => {}
+            }
+        }
+        state.waiting.push_back(Box::new(move || drop(answer.send(work()))));
+        drop(state);
+        self.0.has_work.notify_one();
+        loop {
+            match answered.recv_timeout(time_left) {
+                Ok(result) => return result,
+                Err(RecvTimeoutError::Timeout) => time_left = self.0.state.lock().time_left(patience)?,
+                Err(RecvTimeoutError::Disconnected) => return Err(hangs()),
+            }
+        }
+    }
+}
+
+impl Shared {
+    fn serve(&self) {
+        let mut state = self.state.lock();
+        loop {
+            if let Some(work) = state.waiting.pop_front() {
+                let began = Instant::now();
+                state.running.push(began);
+                parking_lot::MutexGuard::unlocked(&mut state, work);
+                state.running.extract_if(.., |at| *at == began).next();
+            } else if self.has_work.wait_for(&mut state, IDLE_MAX).timed_out() && state.waiting.is_empty() {
+                state.threads -= 1;
+                return;
+            }
+        }
+    }
+}
+
+fn hangs() -> io::Error {
+    io::Error::new(AWAY, "the drive does not answer")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_stuck_call_is_given_up_and_later_ones_are_refused_until_it_ends() {
+        let (threads, (release, released)) = (WatchedThreads::default(), mpsc::channel::<()>());
+        let patience = Duration::from_millis(50);
+        assert_eq!(threads.call(patience, move || Ok(released.recv())).unwrap_err().kind(), AWAY);
+        let refused = threads.call(patience, || -> io::Result<()> { panic!("it was not refused") });
+        assert_eq!(refused.unwrap_err().kind(), AWAY);
+        assert_eq!(threads.0.state.lock().waiting.len(), 0);
+        drop(release);
+        while !threads.0.state.lock().running.is_empty() {
+            thread::yield_now();
+        }
+        assert_eq!(threads.call(Duration::from_secs(60), || Ok(7)).unwrap(), 7);
+    }
+}

@@ -1,0 +1,63 @@
+//! One job on one bay: a task if there is any, and then a look.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use super::mover::Move;
+use crate::disk::{Bay, Found, Label};
+use crate::error::Result;
+use crate::extent_store::numbered_segments;
+use crate::span::Dead;
+use crate::storage::Storage;
+
+pub(crate) struct BayJob {
+    pub(super) name: String,
+    bay: Arc<dyn Bay>,
+    pub(super) task: Option<Task>,
+    pub(super) outcome: io::Result<()>,
+    pub(super) look: io::Result<Option<Found>>,
+}
+
+pub(super) enum Task {
+    /// Finds the lengths of the drive's segments.
+    List(Label, BTreeMap<u64, u64>),
+    /// Deletes these segments, and punches these blocks out of others.
+    Free(Label, Vec<u64>, Dead),
+    Move(Label, Move),
+}
+
+impl Task {
+    pub(super) fn label(&self) -> Label {
+        let (Self::List(label, _) | Self::Free(label, ..) | Self::Move(label, _)) = self;
+        *label
+    }
+}
+
+impl BayJob {
+    pub(super) fn new(name: &str, bay: &Arc<dyn Bay>, task: Option<Task>) -> Self {
+        Self { name: name.into(), bay: bay.clone(), task, outcome: Ok(()), look: Ok(None) }
+    }
+
+    /// Only an error of the index is returned. No drive's can stop the store.
+    pub(super) fn run(&mut self, storage: &Storage) -> Result<()> {
+        let bay = &*self.bay;
+        self.outcome = match &mut self.task {
+            None => Ok(()),
+            Some(Task::List(drive, files)) => bay.segments(*drive).map(|listed| *files = listed),
+            Some(Task::Free(drive, segments, blocks)) => free(bay, *drive, segments, blocks),
+            Some(Task::Move(drive, piece)) => piece.run(storage, bay, *drive)?,
+        };
+        if self.outcome.is_ok() {
+            self.look = bay.look();
+        }
+        Ok(())
+    }
+}
+
+fn free(bay: &dyn Bay, drive: Label, segments: &[u64], blocks: &Dead) -> io::Result<()> {
+    segments.iter().try_for_each(|&segment| bay.remove(drive, segment))?;
+    let parts = Vec::from_iter(blocks.iter().cloned().flat_map(numbered_segments));
+    (parts.chunk_by(|a, b| a.0 == b.0))
+        .try_for_each(|parts| bay.punch(drive, parts[0].0, parts.iter().map(|part| part.1.clone()).collect()))
+}

@@ -1,0 +1,63 @@
+//! Where each segment is, for reads on any thread.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+
+use crate::disk::{AWAY, Bay, Blocks, Cache, DriveId, Label};
+
+/// A segment is listed from before its first write until no read can want it any more.
+#[derive(Default)]
+pub(crate) struct Routes {
+    segments: RwLock<BTreeMap<u64, DriveId>>,
+    drives: RwLock<BTreeMap<DriveId, Way>>,
+}
+
+/// How a drive is reached. One without a way is awaited.
+#[derive(Clone)]
+pub(super) enum Way {
+    Through(Arc<dyn Bay>, Label),
+    GivenUp,
+}
+
+impl Routes {
+    pub(crate) fn drive_of(&self, segment: u64) -> Option<DriveId> {
+        self.segments.read().get(&segment).copied()
+    }
+
+    /// A drive that has been given up reads as zeros, so that what was wanted of it is reported, and is rebuilt first.
+    pub(crate) fn read(
+        &self,
+        drive: DriveId,
+        segment: u64,
+        offsets: Range<u64>,
+        cache: Cache,
+    ) -> io::Result<Blocks> {
+        let way = self.drives.read().get(&drive).cloned();
+        match way {
+            Some(Way::Through(bay, label)) => bay
+                .read(label, segment, offsets, cache)
+                .map_err(|error| if error.kind() == ErrorKind::NotFound { AWAY.into() } else { error }),
+            Some(Way::GivenUp) => Ok(Blocks::zeros(offsets.end - offsets.start)),
+            None => Err(AWAY.into()),
+        }
+    }
+
+    pub(super) fn add(&self, segment: u64, drive: DriveId) {
+        self.segments.write().insert(segment, drive);
+    }
+
+    pub(super) fn remove(&self, segment: u64) -> Option<DriveId> {
+        self.segments.write().remove(&segment)
+    }
+
+    pub(super) fn set_way(&self, drive: DriveId, way: Option<Way>) {
+        match way {
+            Some(way) => self.drives.write().insert(drive, way),
+            None => self.drives.write().remove(&drive),
+        };
+    }
+}

@@ -1,0 +1,301 @@
+//! Fragments move to drives, and no drive's fault costs more than what was on it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use sixfold_disk::{DriveFault, MemoryBay, MemoryDisk, MemoryDrive};
+use sixfold_protocol::drive::DriveState;
+use sixfold_protocol::entry::{Change, Extent, FragmentRange};
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::{FRAGMENT, InodeId, Instant, ServerId};
+use sixfold_store::{FolderBay, FolderDisk, Identity, Options, Patch, Store, WalRecord};
+
+use crate::support::*;
+
+const STRIPES: u64 = 4096;
+const OPTIONS: fn() -> Options =
+    || Options { piece_bytes: 256 << 10, scrub_bytes_per_second: 0, ..Options::default() };
+
+struct Rig {
+    disk: MemoryDisk,
+    bays: Vec<MemoryBay>,
+    store: Store,
+    now: Instant,
+}
+
+fn write_file(store: &mut Store, inode: InodeId, stripes: Range<u64>) {
+    let seq = committed(store, inode).seq + 1;
+    let runs = [(stripes.start, fragments(stripes.clone(), 0))].into_iter().collect();
+    let metadata = Metadata { stripes: stripes.end, ..alive() };
+    store.log(inode, WalRecord::Learn(entry(seq, Change { metadata, runs, ..Change::default() }))).unwrap();
+}
+
+/// Every job that is due is out at once, as on a server.
+fn pass(store: &mut Store, now: &mut Instant, seconds: u64) {
+    for _ in 0..seconds {
+        *now = *now + Duration::from_secs(1);
+        store.tick(*now);
+        while let jobs = Vec::from_iter(std::iter::from_fn(|| store.poll_job()))
+            && !jobs.is_empty()
+        {
+            jobs.into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
+        }
+    }
+}
+
+impl Rig {
+    fn new(drives: u64) -> Self {
+        let disk = MemoryDisk::new();
+        let bays = Vec::from_iter((0..drives).map(|_| disk.add_bay()));
+        bays.iter().zip(0..).for_each(|(bay, id)| drop(bay.swap(Some(MemoryDrive::new(IDENTITY, id)))));
+        let mut store = open_with(disk.clone(), OPTIONS());
+        store.set_intact(true);
+        Self { disk, bays, store, now: Instant(0) }
+    }
+
+    /// With one large file, which has moved.
+    fn filled(drives: u64) -> Self {
+        let mut rig = Self::new(drives);
+        write_file(&mut rig.store, FILE, 0..STRIPES);
+        rig.pass(60);
+        assert_eq!(rig.on_flash(), 0);
+        rig
+    }
+
+    fn restart(&mut self) {
+        (self.store, self.now) = (open_with(self.disk.clone(), OPTIONS()), Instant(0));
+    }
+
+    fn pass(&mut self, seconds: u64) {
+        pass(&mut self.store, &mut self.now, seconds);
+    }
+
+    fn on_flash(&self) -> u64 {
+        self.disk.used_bytes(is_extent_store)
+    }
+
+    fn on_drives(&self) -> u64 {
+        self.bays.iter().map(MemoryBay::used_bytes).sum()
+    }
+
+    fn states(&self) -> Vec<DriveState> {
+        self.store.drives().into_iter().map(|drive| drive.state).collect()
+    }
+
+    fn assert_whole(&mut self) {
+        assert!(joined(&read(&mut self.store, FILE, 0..STRIPES)) == fragments(0..STRIPES, 0));
+    }
+
+    /// Does what a server does with the damage that the store reports. Returns how many fragments that took.
+    fn rebuild(&mut self) -> u64 {
+        let mut count = 0;
+        for _ in 0..60 {
+            self.store.verify_more();
+            self.pass(1);
+            while let Some((inode, stripes)) = self.store.poll_damaged() {
+                count += stripes.end - stripes.start;
+                let extents = vec![Extent { stripes: stripes.clone(), version: version(1).stripe_version() }];
+                let fragments = [(stripes.start, fragments(stripes, 0))].into_iter().collect();
+                let patch =
+                    Patch { fragment_range: FragmentRange { extents, fragments }, ..Patch::default() };
+                self.store.log(inode, WalRecord::Patch(patch)).unwrap();
+            }
+            self.store.handle_repaired();
+        }
+        count
+    }
+}
+
+#[test]
+fn files_that_were_written_side_by_side_come_to_lie_in_long_pieces_on_all_drives() {
+    let (mut rig, small) = (Rig::new(4), InodeId(4 << 12));
+    for first in (0..STRIPES).step_by(32) {
+        [FILE, OTHER].into_iter().for_each(|file| write_file(&mut rig.store, file, first..first + 32));
+    }
+    write_file(&mut rig.store, small, 0..3);
+    rig.pass(20);
+    assert_eq!(rig.on_drives(), 0, "the fragments have had no rest");
+    rig.pass(40);
+    assert_eq!(rig.on_flash(), 4096);
+    assert!(rig.bays.iter().all(|bay| bay.used_bytes() > STRIPES * FRAGMENT as u64 / 4));
+    rig.restart();
+    rig.assert_whole();
+    assert!(rig.bays.iter().map(MemoryBay::reads).sum::<u64>() <= STRIPES / 256 + 1);
+}
+
+#[test]
+fn the_room_of_a_deleted_file_comes_back_also_to_a_drive_that_was_away_across_a_restart() {
+    let mut rig = Rig::filled(2);
+    write_file(&mut rig.store, OTHER, 0..100);
+    rig.pass(60);
+    let away = rig.bays[0].swap(None);
+    sync(&mut rig.store, FILE, delete(2));
+    rig.pass(60);
+    rig.restart();
+    rig.store.set_intact(true);
+    rig.bays[0].swap(away);
+    rig.pass(60);
+    assert!((100 * 1024..120 * 1024).contains(&rig.on_drives()), "{}", rig.on_drives());
+}
+
+#[test]
+fn a_drive_that_is_away_for_a_while_costs_no_rebuild() {
+    for fault in [DriveFault::Hangs, DriveFault::IsDead] {
+        let mut rig = Rig::filled(2);
+        rig.bays[0].set_fault(Some(fault));
+        rig.pass(2);
+        assert!(read(&mut rig.store, FILE, 0..STRIPES).fragments.count() < STRIPES as usize);
+        assert_eq!((rig.rebuild(), rig.states()), (0, vec![DriveState::Away, DriveState::Working]));
+        assert!(rig.store.may_lack_fragments());
+        rig.bays[0].set_fault(None);
+        rig.pass(2);
+        rig.assert_whole();
+        assert!(!rig.store.may_lack_fragments());
+    }
+}
+
+#[test]
+fn a_lost_drive_costs_just_what_it_held_and_is_no_loss_of_data() {
+    for (is_replaced, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut rig = Rig::filled(4);
+        let held = rig.store.drives()[0].held_bytes / (FRAGMENT as u64 + 4);
+        rig.bays[0].swap(is_replaced.then(|| MemoryDrive::new(IDENTITY, 9)));
+        if restarts {
+            rig.restart();
+        }
+        rig.pass(if is_replaced { 3 } else { 605 });
+        assert!(
+            rig.store.may_lack_fragments() && rig.store.drives().iter().any(|drive| drive.owed_bytes > 0)
+        );
+        assert_eq!(rig.rebuild(), held);
+        assert!(!rig.store.may_lack_fragments() && rig.store.superblock().loss.is_none());
+        assert_eq!((rig.on_flash(), rig.store.drives().len()), (0, 4));
+        rig.assert_whole();
+    }
+}
+
+#[test]
+fn an_old_copy_of_a_drive_is_noticed_and_what_it_has_is_kept() {
+    let mut rig = Rig::new(1);
+    write_file(&mut rig.store, OTHER, 0..STRIPES);
+    rig.pass(60);
+    let old = rig.bays[0].copy();
+    rig.restart();
+    write_file(&mut rig.store, FILE, 0..STRIPES);
+    rig.pass(60);
+    rig.bays[0].swap(old);
+    assert_eq!(rig.rebuild(), STRIPES);
+    rig.assert_whole();
+}
+
+#[test]
+fn a_drive_that_is_drained_or_fails_a_write_is_emptied_without_any_peer() {
+    for (fault, state) in [(None, DriveState::Draining), (Some(DriveFault::FailsWrites), DriveState::Failing)]
+    {
+        let mut rig = Rig::filled(3);
+        rig.bays[0].set_draining(fault.is_none());
+        rig.bays[0].set_fault(fault);
+        write_file(&mut rig.store, OTHER, 0..STRIPES);
+        assert_eq!(rig.rebuild() + rig.rebuild(), 0);
+        assert_eq!((rig.states()[0], rig.store.drives()[0].held_bytes, rig.on_flash()), (state, 0, 0));
+        rig.bays[0].swap(None);
+        rig.assert_whole();
+    }
+}
+
+#[test]
+fn full_drives_leave_fragments_on_flash_and_a_new_one_takes_its_share() {
+    let mut rig = Rig::new(2);
+    rig.bays.iter().for_each(|bay| bay.set_capacity(2 << 20));
+    write_file(&mut rig.store, FILE, 0..STRIPES);
+    rig.pass(60);
+    assert!(rig.on_flash() > 0);
+    rig.assert_whole();
+
+    let new = rig.disk.add_bay();
+    new.set_capacity(8 << 20);
+    new.swap(Some(MemoryDrive::new(IDENTITY, 9)));
+    rig.pass(300);
+    let shares = Vec::from_iter(rig.store.drives().iter().map(|it| 100 * it.held_bytes / it.total_bytes));
+    assert!(rig.on_flash() == 0 && shares.iter().all(|share| share.abs_diff(shares[2]) <= 25), "{shares:?}");
+    rig.assert_whole();
+}
+
+#[test]
+fn a_flash_that_fills_gives_up_even_its_small_files_at_once() {
+    let mut rig = Rig::new(2);
+    rig.disk.set_capacity(64 << 20);
+    for number in 0..4000 {
+        for _ in 0..5 {
+            let space = rig.store.space();
+            assert!(space.free_bytes > 0 || space.reclaiming);
+            rig.pass(u64::from(space.free_bytes == 0));
+        }
+        assert!(rig.store.space().free_bytes > 1 << 40);
+        write_file(&mut rig.store, InodeId((number + 2) << 12), 0..30);
+        run_jobs(&mut rig.store);
+    }
+    assert!(rig.on_drives() > 64 << 20);
+}
+
+#[test]
+fn a_store_that_may_be_the_wrong_one_frees_nothing_on_the_drives() {
+    let mut rig = Rig::filled(2);
+    let (right, used) = (rig.disk.snapshot(), rig.on_drives());
+    rig.disk.restore(&Default::default());
+    rig.restart();
+    rig.pass(60);
+    rig.disk.restore(&right);
+    rig.restart();
+    rig.assert_whole();
+
+    rig.disk.restore(&Default::default());
+    rig.restart();
+    assert_eq!(rig.on_drives(), used);
+    rig.store.set_intact(true);
+    rig.pass(5);
+    assert_eq!(rig.on_drives(), 0);
+}
+
+#[test]
+fn a_kept_copy_keeps_what_it_has_on_the_drives() {
+    let mut rig = Rig::filled(2);
+    rig.store.keep_copy(1);
+    rig.pass(5);
+    sync(&mut rig.store, FILE, delete(2));
+    rig.pass(60);
+    let (later, kept) = (rig.disk.snapshot(), rig.disk.kept_copy().unwrap());
+    rig.disk.restore(&kept);
+    rig.restart();
+    rig.assert_whole();
+
+    rig.disk.restore(&later);
+    rig.restart();
+    rig.store.set_intact(true);
+    rig.pass(5);
+    assert_eq!(rig.on_drives(), 0);
+}
+
+#[test]
+fn only_the_stores_own_drives_are_used_wherever_they_are_mounted() {
+    let (top, mut now) = (tempfile::tempdir().unwrap(), Instant(0));
+    let (rack, bay) = (top.path().join("drives"), |name: &str| top.path().join("drives").join(name));
+    ["own", "blank", "other"].iter().for_each(|name| std::fs::create_dir_all(bay(name)).unwrap());
+    FolderBay::format(&bay("own"), IDENTITY).unwrap();
+    FolderBay::format(&bay("other"), Identity { server: ServerId(4), ..IDENTITY }).unwrap();
+    let mut store =
+        open_with(FolderDisk::open(top.path().join("data")).unwrap().with_drives(Some(&rack)), OPTIONS());
+    write_file(&mut store, FILE, 0..STRIPES);
+    pass(&mut store, &mut now, 60);
+    let seen = Vec::from_iter(store.drives().into_iter().map(|drive| (drive.state, drive.held_bytes > 0)));
+    assert_eq!(
+        seen,
+        [(DriveState::Working, true), (DriveState::Unformatted, false), (DriveState::Foreign, false)]
+    );
+    assert_eq!(std::fs::read_dir(bay("blank")).unwrap().count(), 0);
+
+    std::fs::rename(bay("own"), bay("moved")).unwrap();
+    assert_eq!((read(&mut store, FILE, 0..STRIPES).fragments.count(), store.poll_damaged()), (0, None));
+    pass(&mut store, &mut now, 3);
+    assert!(joined(&read(&mut store, FILE, 0..STRIPES)) == fragments(0..STRIPES, 0));
+}

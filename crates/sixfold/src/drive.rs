@@ -1,6 +1,7 @@
 //! `sixfold drive`: adding and draining a server's drives, on that server's machine and while it runs.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -39,7 +40,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 Identity::of_folder(&data)?.with_context(|| format!("{} holds no store", data.display()));
             let (_, owner) = store?;
             for drive in drives {
-                add(&drive, owner)?;
+                add(&drive, owner, Some(data.metadata()?.uid()))?;
                 say(format_args!("{} is now a drive of {owner}.", drive.display()));
             }
         }
@@ -62,14 +63,14 @@ pub(crate) fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn add(bay: &Path, owner: Identity) -> Result<()> {
+pub(crate) fn add(bay: &Path, owner: Identity, user: Option<u32>) -> Result<()> {
     if let Some(label) = FolderBay::label(bay)? {
         bail!("{} is a drive of {} already", bay.display(), label.owner);
     }
     ensure!(is_empty(bay)?, "{} is not empty", bay.display());
     trust::close_new_file_system(bay, |name| name == "lost+found")?;
     trust::check_folder(bay)?;
-    Ok(FolderBay::format(bay, owner)?)
+    Ok(FolderBay::format(bay, owner, user)?)
 }
 
 pub(crate) fn is_empty(bay: &Path) -> Result<bool> {

@@ -149,7 +149,7 @@ impl Cluster {
             for bay in fs::read_dir(self.drives_folder(server)).into_iter().flatten() {
                 let bay = bay?.path();
                 if drive::is_empty(&bay).unwrap_or(false) {
-                    drive::add(&bay, Identity { volume: volume.id(), server })?;
+                    drive::add(&bay, Identity { volume: volume.id(), server }, None)?;
                 }
             }
         }

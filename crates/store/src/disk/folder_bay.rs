@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -49,18 +49,26 @@ impl FolderBay {
         Ok(names.iter().filter_map(|name| parse_label(name.to_str()?)).min_by_key(|label| label.id))
     }
 
-    /// Makes a new drive of a folder.
-    pub fn format(bay: &Path, owner: Identity) -> io::Result<()> {
+    /// Makes a new drive of a folder, for a server that runs as this `user`, or else as the caller.
+    pub fn format(bay: &Path, owner: Identity, user: Option<u32>) -> io::Result<()> {
         let id = DriveId(getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?);
-        DirBuilder::new().mode(PRIVATE).create(folder_of(bay, Label { owner, id })).map_err(about(bay))?;
+        let folder = folder_of(bay, Label { owner, id });
+        DirBuilder::new()
+            .mode(PRIVATE)
+            .create(&folder)
+            .and_then(|()| lchown(&folder, user, None))
+            .map_err(about(bay))?;
         File::open(bay)?.sync_all()
     }
 
     /// Asks the server to empty a drive, or to use it again.
     pub fn set_draining(bay: &Path, drive: Label, is_draining: bool) -> io::Result<()> {
         let (folder, note) = (folder_of(bay, drive), folder_of(bay, drive).join(DRAINING));
-        if is_draining { fs::write(&note, []) } else { if_found(fs::remove_file(&note)).map(drop) }
-            .map_err(about(&note))?;
+        // Root may be asking, so no link that the server's user has left there is followed.
+        match if is_draining { File::create_new(&note).map(drop) } else { fs::remove_file(&note) } {
+            Err(error) if matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => {}
+            changed => changed.map_err(about(&note))?,
+        }
         File::open(folder)?.sync_all()
     }
 

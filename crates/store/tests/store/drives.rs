@@ -281,8 +281,8 @@ fn only_the_stores_own_drives_are_used_wherever_they_are_mounted() {
     let (top, mut now) = (tempfile::tempdir().unwrap(), Instant(0));
     let (rack, bay) = (top.path().join("drives"), |name: &str| top.path().join("drives").join(name));
     ["own", "blank", "other"].iter().for_each(|name| std::fs::create_dir_all(bay(name)).unwrap());
-    FolderBay::format(&bay("own"), IDENTITY).unwrap();
-    FolderBay::format(&bay("other"), Identity { server: ServerId(4), ..IDENTITY }).unwrap();
+    FolderBay::format(&bay("own"), IDENTITY, None).unwrap();
+    FolderBay::format(&bay("other"), Identity { server: ServerId(4), ..IDENTITY }, None).unwrap();
     let mut store =
         open_with(FolderDisk::open(top.path().join("data")).unwrap().with_drives(Some(&rack)), OPTIONS());
     write_file(&mut store, FILE, 0..STRIPES);

@@ -76,6 +76,8 @@ pub(crate) struct Mark {
     pub level: Level,
     /// No drive's segment that the index has known has this number or a higher one. It is 0 if there has been none.
     pub next_drive_segment: u64,
+    /// No inode with [another number](crate::used_numbers) has a row. It is missing before format 11.
+    pub used_numbers: Option<Vec<Range<u64>>>,
 }
 
 /// Stripes of an inode that have been deleted.

@@ -44,6 +44,7 @@ mod storage;
 mod store;
 mod superblock;
 mod tombstones;
+mod used_numbers;
 mod verify;
 mod view;
 mod wal;

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::replace;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use indexmap::IndexMap;
@@ -24,6 +25,7 @@ use crate::prefetch::{Prefetch, Prefetcher};
 use crate::state::{InodeRow, Rows, State};
 use crate::storage::Storage;
 use crate::tombstones::{QueueChange, TombstoneBatch, TombstoneQueue};
+use crate::used_numbers::UsedNumbers;
 
 /// For each inode that comes into the cache, this many are considered for eviction.
 const EVICTION_STEP: usize = 8;
@@ -38,6 +40,7 @@ pub(crate) struct Replicas {
     storage: Arc<Storage>,
     cache: IndexMap<InodeId, Cached, KeyedHasher>,
     capacity: usize,
+    used_numbers: UsedNumbers,
     /// Where in the cache the last inode was found. One request looks at its inode a dozen times.
     latest: usize,
     /// The hand of the clock: the next place in the cache to be considered for eviction.
@@ -209,6 +212,7 @@ impl Replicas {
             asides.extend(Cached::read(&storage, id, false)?.state.aside().map(|aside| (id, aside)));
         }
         Ok(Self {
+            used_numbers: UsedNumbers::open(&storage, mark.used_numbers.as_deref())?,
             storage,
             asides,
             cache: IndexMap::default(),
@@ -234,7 +238,11 @@ impl Replicas {
     }
 
     pub(crate) fn is_in_memory(&self, inode: InodeId) -> bool {
-        self.cache.contains_key(&inode)
+        self.cache.contains_key(&inode) || !self.used_numbers.may_have(inode)
+    }
+
+    pub(crate) fn used_numbers(&self) -> Vec<Range<u64>> {
+        self.used_numbers.to_save()
     }
 
     pub(crate) fn poll_prefetch(&self, prefetcher: &mut Prefetcher) -> Option<Prefetch> {
@@ -276,6 +284,9 @@ impl Replicas {
             audit.digest ^= old_digest ^ digest;
         }
         self.counts.replace(old_counts, counts);
+        if counts.inodes > old_counts.inodes {
+            self.used_numbers.add(inode);
+        }
         match aside {
             Some(aside) => self.asides.insert(inode, aside),
             None => self.asides.remove(&inode),
@@ -461,6 +472,9 @@ impl Replicas {
         if self.cache.get_index(self.latest).is_none_or(|(latest, _)| *latest != inode) {
             self.latest = match self.cache.get_index_of(&inode) {
                 Some(place) => place,
+                None if !self.used_numbers.may_have(inode) => {
+                    self.admit(inode, Cached::of(inode, State::absent(inode)))
+                }
                 None => self.admit(inode, Cached::read(&self.storage, inode, self.counts.tombstones > 0)?),
             };
         }
@@ -500,9 +514,12 @@ impl Cached {
         if row.is_none() && has_tombstones {
             row = storage.get::<format::InodeRow>(&row::tombstone(inode))?;
         }
-        let state = row.map_or_else(|| Ok(State::absent(inode)), |row| state_in(row, inode))?;
+        Ok(Self::of(inode, row.map_or_else(|| Ok(State::absent(inode)), |row| state_in(row, inode))?))
+    }
+
+    fn of(inode: InodeId, state: State) -> Self {
         let (rows, digest, counts) = (state.rows(), state.digest(inode), Counts::of(inode, &state));
-        Ok(Self { state: Arc::new(state), due: 0, last_commit: 0, rows, digest, counts, used: true })
+        Self { state: Arc::new(state), due: 0, last_commit: 0, rows, digest, counts, used: true }
     }
 }
 

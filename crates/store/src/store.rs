@@ -318,7 +318,7 @@ impl Store {
         }
     }
 
-    /// Whether a call about an inode would find its replica in memory.
+    /// Whether a call about an inode would not have to read the index.
     pub fn is_in_memory(&self, inode: InodeId) -> bool {
         self.replicas.is_in_memory(inode)
     }
@@ -781,6 +781,7 @@ impl Store {
             next_drive_segment: self.drives.next_segment(),
             stranded_bytes: self.repacker.stranded_bytes(),
             counts: self.replicas.counts(),
+            used_numbers: Some(self.replicas.used_numbers()),
             queued_tombstones: tombstones.rows.clone(),
             scrub_cursor: self.scrubber.cursor_to_save(),
             wal_secret: Some(self.wal.secret()),

@@ -149,8 +149,12 @@ pub(crate) fn spans(inode: InodeId, stripes: &Range<u64>) -> Range<Vec<u8>> {
 
 /// The inode whose span has this key, if it is the key of a span.
 pub(crate) fn span_owner(key: &[u8]) -> Option<InodeId> {
-    let prefix = key.get(..INODE_PREFIX).filter(|prefix| prefix[0] == Kind::Span as u8)?;
-    Some(InodeId(u64::from_be_bytes(*prefix.last_chunk()?)))
+    inode_in_bucket(key).filter(|_| key[0] == Kind::Span as u8)
+}
+
+/// The inode in a key of a kind that sorts by bucket.
+pub(crate) fn inode_in_bucket(key: &[u8]) -> Option<InodeId> {
+    Some(InodeId(u64::from_be_bytes(*key.get(..INODE_PREFIX)?.last_chunk()?)))
 }
 
 /// The least key above this one.

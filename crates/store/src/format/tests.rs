@@ -204,10 +204,12 @@ fn list_rows(listing: &mut Listing) {
         number: 22,
         level: Level(25),
         wal_firsts: [23, 24],
-        next_drive_segment: 0,
+        ..Mark::default()
     };
     listing.value::<format::Mark>("mark", &mark);
     listing.value::<format::Mark>("mark with drives", &Mark { next_drive_segment: 1, ..Mark::default() });
+    let used_numbers = Some(vec![1..2, 3..4]);
+    listing.value::<format::Mark>("mark with numbers", &Mark { used_numbers, ..Mark::default() });
     listing.value::<format::InodeRow>("inode", &inode_row());
     listing.value::<format::InodeRow>("aside", &InodeRow { aside: Some(aside()), ..inode_row() });
     listing.value::<format::SegmentRow>(

@@ -7,7 +7,7 @@ use sixfold_protocol::entry::Change;
 use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::BUCKETS;
-use sixfold_protocol::{InodeId, Instant};
+use sixfold_protocol::{InodeId, Instant, SetId};
 use sixfold_store::{BLOCK, Deferred, Index, Job, Options, Store, WalRecord};
 
 use crate::support::*;
@@ -161,4 +161,29 @@ fn no_list_of_inodes_passes_a_deleted_row_outside_its_job() {
 fn sync_wal(store: &mut Store, record: WalRecord) {
     store.log(FILE, record).unwrap();
     std::iter::from_fn(|| store.poll_job()).filter(Job::is_urgent).for_each(|job| drop(job.run()));
+}
+
+/// Each of 600 clients counts up through a block of its own, and some of its creates fail.
+#[test]
+fn a_new_inode_needs_no_search_of_the_index_and_an_old_one_is_never_taken_for_new() {
+    let (disk, mut rng, mut now) = (MemoryDisk::new(), fastrand::Rng::with_seed(0), Instant(0));
+    let mut store = open_with(disk.clone(), Options::default());
+    let (mut next, mut made) = (Vec::from_iter((1..=600).map(|client| client << 20)), Vec::new());
+    for count in 1..=30_000 {
+        let number = &mut next[rng.usize(..600)];
+        *number += rng.u64(1..3);
+        let (inode, before) = (InodeId::new(*number, SetId(0), false), disk.rows_read());
+        assert!(store.is_in_memory(inode));
+        store.log(inode, WalRecord::Whole(version(1), alive())).unwrap();
+        assert_eq!(disk.rows_read(), before);
+        made.push(inode);
+        if count % 10_000 == 0 {
+            rest(&mut store, &mut now);
+            store = open_with(disk.clone(), Options::default());
+        }
+    }
+    assert!(
+        made.into_iter()
+            .all(|inode| !store.is_in_memory(inode) && committed(&mut store, inode) == version(1))
+    );
 }

@@ -27,6 +27,8 @@ pub(crate) struct State {
     /// It was written off by [`WalRecord::Forget`].
     is_forgotten: bool,
     aside: Option<Box<Aside>>,
+    /// It is known that the inode's deletion has cleared all its items and fragments, and that none has come since.
+    is_cleared: bool,
 }
 
 /// A [`State`] as the index has it. The prepared entries are there too, so that they outlive the WAL, but without
@@ -56,7 +58,15 @@ impl State {
         let (replica_state, prepared, superseded, quarantined) = Default::default();
         let replica =
             Replica { replica_state, metadata: Metadata::initial(inode), prepared, superseded, quarantined };
-        Self { replica, bulk: Vec::new(), exists: false, stand_in: None, is_forgotten: false, aside: None }
+        Self {
+            replica,
+            bulk: Vec::new(),
+            exists: false,
+            stand_in: None,
+            is_forgotten: false,
+            aside: None,
+            is_cleared: false,
+        }
     }
 
     /// Does what `record` says. `bulk` says where its bulk fragments went.
@@ -72,7 +82,9 @@ impl State {
             if !std::mem::replace(&mut self.exists, true) {
                 delta.mark_new();
             }
+            let stays_clear = (self.is_cleared || !self.is_gone()) && !matches!(record, WalRecord::Patch(_));
             self.apply_to(inode, record, bulk, delta, dead);
+            self.is_cleared = stays_clear && self.is_gone();
             self.replica.replica_state.partial |= self.aside.is_some();
             self.derive_replica_state();
             stripes_before.saturating_sub(self.stripes())
@@ -143,7 +155,10 @@ impl State {
             WalRecord::Note(_) => unreachable!("the ledger has taken it"),
             WalRecord::Erase => {
                 self.retain(dead, |_| false);
-                delta.clear(dead);
+                // To clear it again would cost the checkpoint two scans.
+                if !self.is_cleared {
+                    delta.clear(dead);
+                }
                 *self = Self::absent(inode);
             }
         }
@@ -191,8 +206,16 @@ impl State {
     pub(crate) fn from_row(row: InodeRow) -> Option<Self> {
         let InodeRow { inode, replica, bulk, is_written_off, is_forgotten, aside } = row;
         let stand_in = is_written_off.then(|| stand_in(inode, &replica));
-        Some(Self { replica, bulk, exists: true, stand_in, is_forgotten, aside: aside.map(Box::new) })
-            .filter(Self::is_consistent)
+        Some(Self {
+            replica,
+            bulk,
+            exists: true,
+            stand_in,
+            is_forgotten,
+            aside: aside.map(Box::new),
+            is_cleared: false,
+        })
+        .filter(Self::is_consistent)
     }
 
     /// Whether what [`derive_replica_state`](Self::derive_replica_state) derives agrees with the log entries.
@@ -331,6 +354,10 @@ impl State {
     fn commit(&mut self, entry: Arc<LogEntry>, bulk: Vec<Span>, delta: &mut Delta, dead: &mut Dead) {
         self.replica.replica_state.committed = entry.version;
         self.replica.metadata = delta.apply(entry.version, change_of(entry), bulk, dead);
+    }
+
+    fn is_gone(&self) -> bool {
+        self.replica.metadata.life == Life::Gone
     }
 
     fn stripes(&self) -> u64 {

@@ -33,6 +33,7 @@ use crate::memtable::{Delta, Memtable, Older};
 use crate::replicas::{Changed, Counts};
 use crate::segments::{SegmentChanges, SegmentRow};
 use crate::span::{Dead, Place, Span, Spans, not_empty};
+use crate::state::InodeRow;
 use crate::storage::Storage;
 use crate::tombstones::QueueChange;
 use crate::wal_batch::{Firsts, Start};
@@ -78,6 +79,8 @@ pub(crate) struct Mark {
     pub next_drive_segment: u64,
     /// No inode with [another number](crate::used_numbers) has a row. It is missing before format 11.
     pub used_numbers: Option<Vec<Range<u64>>>,
+    /// The tombstones that have [no rows](crate::tombstones) of their own.
+    pub young_tombstones: Vec<InodeRow>,
 }
 
 /// Stripes of an inode that have been deleted.
@@ -200,6 +203,12 @@ impl Checkpoint {
         let mut mark = Mark {
             carried_holes: std::mem::take(&mut writes.carried_holes),
             carried_inodes: std::mem::take(&mut writes.carried_inodes),
+            young_tombstones: self
+                .tombstones
+                .young
+                .iter()
+                .map(|(inode, state)| state.to_row(*inode))
+                .collect(),
             ..self.mark.clone()
         };
         let freed = writes.count_dead(&mut mark.stranded_bytes)?;
@@ -267,8 +276,7 @@ impl Writes<'_> {
         });
     }
 
-    fn add_inode(&mut self, inode: InodeId, Changed { state, old_rows, bucket_digest }: &Changed) {
-        let rows = state.rows();
+    fn add_inode(&mut self, inode: InodeId, Changed { state, old_rows, rows, bucket_digest }: &Changed) {
         for (key, had, has) in [
             (row::inode(inode), old_rows.inode, rows.inode),
             (row::tombstone(inode), old_rows.tombstone, rows.tombstone),

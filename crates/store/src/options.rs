@@ -23,6 +23,8 @@ pub struct Options {
     pub age: Duration,
     /// A checkpoint removes at most this many spans of deleted data and items of deleted inodes, and leaves the rest to the next.
     pub deleted_rows: usize,
+    /// So many checkpoints save a new tombstone without giving it a row, since it will probably be erased by then.
+    pub young_checkpoints: u64,
     /// A run of this many fragments is bulk: it goes straight to the extent store, not through the WAL.
     pub bulk_fragments: u64,
     /// About this many replicas are kept in memory; more if the index lacks their changes.
@@ -60,6 +62,7 @@ impl Default for Options {
             idle: Duration::from_secs(2),
             age: Duration::from_secs(30),
             deleted_rows: 100_000,
+            young_checkpoints: 8,
             bulk_fragments: 32,
             cached_replicas: 131_072,
             reserve_bytes: 1 << 30,
@@ -112,6 +115,7 @@ impl Options {
             idle: Duration::from_millis(500),
             age: Duration::from_secs(2),
             deleted_rows: 3,
+            young_checkpoints: 2,
             bulk_fragments: 4,
             cached_replicas: 4,
             reserve_bytes: 1 << 20,

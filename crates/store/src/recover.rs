@@ -149,7 +149,7 @@ impl Recovered {
             .map_or_else(getrandom::u64, Ok)
             .map_err(|error| io::Error::other(error.to_string()))?;
         let mut recovered = Self {
-            replicas: Replicas::open(storage.clone(), &mark, options.cached_replicas)?,
+            replicas: Replicas::open(storage.clone(), &mark, options)?,
             memtables: Memtables::default(),
             ledger: Ledger::open(storage.clone())?,
             wal: Wal::new(secret, replay.next, wal_files.lengths(), wal_files.firsts()),

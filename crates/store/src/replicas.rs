@@ -15,7 +15,6 @@ use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{BUCKETS, bucket_of};
 
-use crate::Aside;
 use crate::checkpoint::{Hole, Mark};
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
@@ -26,6 +25,7 @@ use crate::state::{InodeRow, Rows, State};
 use crate::storage::Storage;
 use crate::tombstones::{QueueChange, TombstoneBatch, TombstoneQueue};
 use crate::used_numbers::UsedNumbers;
+use crate::{Aside, Options};
 
 /// For each inode that comes into the cache, this many are considered for eviction.
 const EVICTION_STEP: usize = 8;
@@ -195,12 +195,13 @@ impl InventoryRows {
 pub(crate) struct Changed {
     pub state: Arc<State>,
     pub old_rows: Rows,
+    pub rows: Rows,
     pub bucket_digest: u64,
 }
 
 impl Replicas {
     /// Reads the digests of an index whose last checkpoint left `mark`.
-    pub(crate) fn open(storage: Arc<Storage>, mark: &Mark, capacity: usize) -> Result<Self> {
+    pub(crate) fn open(storage: Arc<Storage>, mark: &Mark, options: &Options) -> Result<Self> {
         let mut digests = vec![0; BUCKETS];
         for row in storage.values::<(u16, u64)>(row::all(row::Kind::Digest)) {
             let (bucket, digest) = row?;
@@ -211,12 +212,12 @@ impl Replicas {
             let id = id?;
             asides.extend(Cached::read(&storage, id, false)?.state.aside().map(|aside| (id, aside)));
         }
-        Ok(Self {
+        let mut replicas = Self {
             used_numbers: UsedNumbers::open(&storage, mark.used_numbers.as_deref())?,
             storage,
             asides,
             cache: IndexMap::default(),
-            capacity,
+            capacity: options.cached_replicas,
             latest: 0,
             hand: 0,
             begun: 0,
@@ -226,11 +227,18 @@ impl Replicas {
             digests,
             audits: BTreeMap::new(),
             unsettled_changes: BTreeMap::new(),
-            tombstones: TombstoneQueue::new(mark.queued_tombstones.clone()),
+            tombstones: TombstoneQueue::new(mark.queued_tombstones.clone(), options),
             counts: mark.counts,
             commits: 0,
             last_evicted_commit: 0,
-        })
+        };
+        for row in &mark.young_tombstones {
+            let mut cached = Cached::of(row.inode, state_in(row.clone(), row.inode)?);
+            cached.rows.tombstone = false;
+            replicas.tombstones.keep_young(row.inode, cached.state.clone(), 0);
+            replicas.cache.insert(row.inode, cached);
+        }
+        Ok(replicas)
     }
 
     pub(crate) fn get(&mut self, inode: InodeId) -> Result<&State> {
@@ -294,8 +302,10 @@ impl Replicas {
         if was_unsettled || is_unsettled {
             self.unsettled_changes.insert(inode, is_unsettled);
         }
-        if counts.tombstones > old_counts.tombstones {
-            self.tombstones.push(inode);
+        if old_counts.tombstones > 0 {
+            self.tombstones.handle_change(inode, counts.tombstones > 0);
+        } else if counts.tombstones > 0 {
+            self.tombstones.push(inode, &self.cache[self.latest].state, self.begun);
         }
         Ok(())
     }
@@ -344,6 +354,19 @@ impl Replicas {
 
     pub(crate) fn tombstones(&self) -> &TombstoneQueue {
         &self.tombstones
+    }
+
+    pub(crate) fn oldest_tombstones(&self, count: usize) -> Deferred<TombstoneBatch> {
+        self.tombstones.oldest(self.storage.clone(), count, self.finished)
+    }
+
+    /// Has the checkpoint that is about to begin give rows to the tombstones that are young no more.
+    pub(crate) fn age_tombstones(&mut self, memtables: &mut Memtables) {
+        for inode in self.tombstones.outgrown(self.begun) {
+            self.tombstones.handle_change(inode, true);
+            self.cache[&inode].due = self.begun + 1;
+            memtables.edit(inode, 0, |_, _| 0);
+        }
     }
 
     pub(crate) fn requeue_tombstones(&mut self, batch: TombstoneBatch) {
@@ -442,10 +465,12 @@ impl Replicas {
             self.being_written.push(inode);
             let bucket = bucket_of(inode);
             let cached = self.cache.get_mut(&inode).expect("a changed inode stays in memory");
-            let old_rows = replace(&mut cached.rows, cached.state.rows());
+            let mut rows = cached.state.rows();
+            rows.tombstone = rows.tombstone && !self.tombstones.is_young(inode);
             Changed {
                 state: cached.state.clone(),
-                old_rows,
+                old_rows: replace(&mut cached.rows, rows),
+                rows,
                 bucket_digest: self.digests[usize::from(bucket)],
             }
         });
@@ -495,8 +520,9 @@ impl Replicas {
         let has_room = self.cache.len() < self.capacity;
         for _ in 0..EVICTION_STEP.min(self.cache.len()) {
             let place = if self.hand < self.cache.len() { self.hand } else { 0 };
-            let Cached { due, rows, used, last_commit, .. } = &mut self.cache[place];
-            let needed = *due > self.finished || rows.bulk;
+            let Cached { due, rows, used, last_commit, counts, .. } = &mut self.cache[place];
+            let is_young_tombstone = counts.tombstones > 0 && !rows.tombstone;
+            let needed = *due > self.finished || rows.bulk || is_young_tombstone;
             let worth_room = has_room && (rows.inode || rows.tombstone);
             if !(std::mem::take(used) || needed || worth_room) {
                 self.last_evicted_commit = self.last_evicted_commit.max(*last_commit);

@@ -33,6 +33,7 @@ pub(crate) struct State {
 
 /// A [`State`] as the index has it. The prepared entries are there too, so that they outlive the WAL, but without
 /// their bulk fragments.
+#[derive(Clone, PartialEq)]
 pub(crate) struct InodeRow {
     pub inode: InodeId,
     pub replica: Replica,

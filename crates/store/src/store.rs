@@ -504,7 +504,7 @@ impl Store {
 
     /// About `count` of the tombstones that have waited longest. A tombstone joins the queue at a checkpoint.
     pub fn oldest_tombstones(&self, count: usize) -> Deferred<TombstoneBatch> {
-        self.replicas.tombstones().oldest(self.storage.clone(), count)
+        self.replicas.oldest_tombstones(count)
     }
 
     /// Takes a batch off the front of the queue, and puts the inodes that are still in the batch at the back.
@@ -765,6 +765,7 @@ impl Store {
 
     /// Takes what a checkpoint needs from every part, at one instant.
     fn freeze(&mut self) -> Checkpoint {
+        self.replicas.age_tombstones(&mut self.memtables);
         let room = self.extent_store.reserve(self.memtables.unwritten_bytes(), self.memtables.dead());
         self.checkpoint_room = Some(room.start).filter(|_| !room.is_empty());
         let memtable = self.memtables.freeze();
@@ -786,6 +787,7 @@ impl Store {
             scrub_cursor: self.scrubber.cursor_to_save(),
             wal_secret: Some(self.wal.secret()),
             carried_holes: Vec::new(),
+            young_tombstones: Vec::new(),
             carried_inodes: Vec::new(),
             format: crate::FORMAT,
         };

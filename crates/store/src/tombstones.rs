@@ -3,16 +3,21 @@
 //! While a server of the set is down no tombstone can be erased, and days of deletions add up to millions. So
 //! memory holds only those that are newer than the last checkpoint. Each checkpoint appends them to the queue in
 //! numbered rows, and the oldest rows are read by number, so that no step depends on the length of the queue.
+//!
+//! Most are erased within seconds, though. So a **young** tombstone gets no row and no place in the queue. It stays in memory,
+//! and each checkpoint saves it in its mark. One that is still there after several, or that changes, becomes an ordinary one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use sixfold_protocol::InodeId;
 
+use crate::Options;
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
 use crate::lookup::Deferred;
+use crate::state::State;
 use crate::storage::Storage;
 
 /// The most ids in one row.
@@ -35,6 +40,10 @@ pub(crate) struct TombstoneQueue {
     written: Range<u64>,
     /// What the next checkpoint appends.
     fresh: BTreeSet<InodeId>,
+    /// Each with how many checkpoints had begun before it came.
+    young: BTreeMap<InodeId, (u64, Arc<State>)>,
+    young_max: usize,
+    young_for: u64,
 }
 
 /// What one checkpoint does to the queue.
@@ -43,15 +52,55 @@ pub(crate) struct QueueChange {
     pub added: Vec<(u64, Vec<InodeId>)>,
     /// The rows that the index then has.
     pub rows: Range<u64>,
+    pub young: Vec<(InodeId, Arc<State>)>,
 }
 
 impl TombstoneQueue {
-    pub(crate) fn new(rows: Range<u64>) -> Self {
-        Self { waiting: rows.clone(), written: rows, fresh: BTreeSet::new() }
+    pub(crate) fn new(rows: Range<u64>, options: &Options) -> Self {
+        let ((fresh, young), young_for) = (Default::default(), options.young_checkpoints);
+        Self {
+            waiting: rows.clone(),
+            written: rows,
+            fresh,
+            young,
+            young_max: 2 * options.changed_inodes,
+            young_for,
+        }
     }
 
-    pub(crate) fn push(&mut self, inode: InodeId) {
-        self.fresh.insert(inode);
+    /// Takes an inode that has just become a tombstone, after so many checkpoints have `begun`.
+    pub(crate) fn push(&mut self, inode: InodeId, state: &Arc<State>, begun: u64) {
+        let rows = state.rows();
+        if self.young.len() < self.young_max && !(rows.bulk || rows.quarantined || rows.aside) {
+            self.keep_young(inode, state.clone(), begun);
+        } else {
+            self.fresh.insert(inode);
+        }
+    }
+
+    pub(crate) fn keep_young(&mut self, inode: InodeId, state: Arc<State>, begun: u64) {
+        self.young.insert(inode, (begun, state));
+    }
+
+    /// Takes note of a change to what was a tombstone, and perhaps `is_still` one.
+    pub(crate) fn handle_change(&mut self, inode: InodeId, is_still: bool) {
+        if self.young.remove(&inode).is_some() && is_still {
+            self.fresh.insert(inode);
+        }
+    }
+
+    pub(crate) fn is_young(&self, inode: InodeId) -> bool {
+        self.young.contains_key(&inode)
+    }
+
+    /// The young ones that came before so many checkpoints had `begun`.
+    fn young_before(&self, begun: u64) -> impl Iterator<Item = InodeId> {
+        self.young.iter().filter(move |(_, (since, _))| *since < begun).map(|(inode, _)| *inode)
+    }
+
+    /// Those to which the next checkpoint is to give rows.
+    pub(crate) fn outgrown(&self, begun: u64) -> Vec<InodeId> {
+        self.young_before((begun + 1).saturating_sub(self.young_for)).collect()
     }
 
     /// Whether the next checkpoint has tombstones to append.
@@ -60,9 +109,18 @@ impl TombstoneQueue {
     }
 
     /// No checkpoint removes these rows before their batch has been [requeued](Self::requeue).
-    pub(crate) fn oldest(&self, storage: Arc<Storage>, about: usize) -> Deferred<TombstoneBatch> {
-        let rows = self.waiting.clone();
-        Deferred::new(!rows.is_empty(), move || Self::read(&storage, rows, about))
+    pub(crate) fn oldest(
+        &self,
+        storage: Arc<Storage>,
+        about: usize,
+        finished: u64,
+    ) -> Deferred<TombstoneBatch> {
+        let (rows, young) = (self.waiting.clone(), Vec::from_iter(self.young_before(finished).take(about)));
+        Deferred::new(!rows.is_empty(), move || {
+            let mut batch = Self::read(&storage, rows, about)?;
+            batch.inodes.extend(young.into_iter().take(about.saturating_sub(batch.inodes.len())));
+            Ok(batch)
+        })
     }
 
     fn read(storage: &Storage, rows: Range<u64>, about: usize) -> Result<TombstoneBatch> {
@@ -81,7 +139,7 @@ impl TombstoneQueue {
     /// One checkpoint both removes the batch's rows and appends what is left of them, so a crash loses none.
     pub(crate) fn requeue(&mut self, batch: TombstoneBatch) {
         self.waiting.start = batch.end;
-        self.fresh.extend(batch.inodes);
+        self.fresh.extend(batch.inodes.into_iter().filter(|inode| !self.young.contains_key(inode)));
     }
 
     pub(crate) fn begin_checkpoint(&mut self) -> QueueChange {
@@ -89,7 +147,8 @@ impl TombstoneQueue {
         let added: Vec<_> = (self.written.end..).zip(fresh.chunks(ROW_IDS_MAX).map(<[_]>::to_vec)).collect();
         let removed = self.written.start..self.waiting.start;
         self.written = removed.end..self.written.end + added.len() as u64;
-        QueueChange { removed, added, rows: self.written.clone() }
+        let young = self.young.iter().map(|(inode, (_, state))| (*inode, state.clone())).collect();
+        QueueChange { removed, added, rows: self.written.clone(), young }
     }
 
     pub(crate) fn finish_checkpoint(&mut self) {

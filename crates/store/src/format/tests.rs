@@ -210,6 +210,8 @@ fn list_rows(listing: &mut Listing) {
     listing.value::<format::Mark>("mark with drives", &Mark { next_drive_segment: 1, ..Mark::default() });
     let used_numbers = Some(vec![1..2, 3..4]);
     listing.value::<format::Mark>("mark with numbers", &Mark { used_numbers, ..Mark::default() });
+    let young_tombstones = vec![inode_row()];
+    listing.value::<format::Mark>("mark with tombstones", &Mark { young_tombstones, ..Mark::default() });
     listing.value::<format::InodeRow>("inode", &inode_row());
     listing.value::<format::InodeRow>("aside", &InodeRow { aside: Some(aside()), ..inode_row() });
     listing.value::<format::SegmentRow>(

@@ -187,3 +187,37 @@ fn a_new_inode_needs_no_search_of_the_index_and_an_old_one_is_never_taken_for_ne
             .all(|inode| !store.is_in_memory(inode) && committed(&mut store, inode) == version(1))
     );
 }
+
+#[test]
+fn files_that_live_for_seconds_cost_the_index_no_row_and_no_search() {
+    let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+    let options = Options { scrub_bytes_per_second: 0, ..Options::default() };
+    let mut store = open_with(disk.clone(), options);
+    let (files, rows) = (Vec::from_iter((2..1000).map(|it| InodeId::new(it, SetId(0), false))), || {
+        disk.scan(vec![3]..vec![u8::MAX]).count()
+    });
+    let (rows_before, searches) = (rows(), disk.rows_read());
+    for &file in &files {
+        [WalRecord::Learn(write(1, 0..1)), delete(2)].into_iter().for_each(|it| store.log(file, it).unwrap());
+    }
+    rest(&mut store, &mut now);
+    let saved = disk.snapshot();
+    let mut batch = store.oldest_tombstones(usize::MAX).load().unwrap();
+    assert!(batch.inodes.len() == files.len() && store.stats().checkpoints > 0);
+    batch.inodes.drain(..).for_each(|file| store.log(file, WalRecord::Erase).unwrap());
+    store.requeue_tombstones(batch);
+    rest(&mut store, &mut now);
+    assert_eq!((disk.rows_read(), rows(), disk.deleted_rows_passed()), (searches, rows_before, 0));
+
+    // Those that are not erased outlast a restart, and get their rows in the end.
+    disk.restore(&saved);
+    let mut store = open_with(disk.clone(), options);
+    for seq in 1..=options.young_checkpoints {
+        assert_eq!(store.oldest_tombstones(usize::MAX).load().unwrap().inodes.len(), files.len());
+        sync(&mut store, InodeId::ROOT, set_items(seq, []));
+        rest(&mut store, &mut now);
+    }
+    let mut store = open_with(disk.clone(), options);
+    assert!(rows() > files.len() && files.iter().all(|file| store.replica(*file).unwrap().is_tombstone()));
+    assert_eq!(store.oldest_tombstones(usize::MAX).load().unwrap().inodes.len(), files.len());
+}

@@ -584,7 +584,8 @@ fn listing_every_bucket_reads_no_tombstone() {
 #[test]
 fn a_tombstone_that_goes_to_the_back_of_the_queue_is_not_lost_in_a_crash() {
     for checkpoints in [false, true] {
-        let (disk, mut store, mut now) = new();
+        let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+        let mut store = open_with(disk.clone(), Options { young_checkpoints: 0, ..Options::default() });
         [FILE, OTHER].into_iter().for_each(|inode| sync(&mut store, inode, delete(1)));
         rest(&mut store, &mut now);
         let mut batch = store.oldest_tombstones(10).load().unwrap();

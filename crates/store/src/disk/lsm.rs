@@ -49,6 +49,8 @@ const PURGE_SHARE: u64 = 16;
 /// Fewer markers than this cost a scan a few milliseconds.
 const PURGED_MARKERS_MIN: u64 = 16_384;
 const PURGED_BYTES_MIN: u64 = 1 << 20;
+/// About so many of the rows that a commit sets are compared with what they replace.
+const SAMPLED_ROWS: usize = 512;
 /// A purge in slices that reads have stopped this often waits for more rows to be deleted.
 const SLICED_PASSES_MAX: usize = 16;
 /// How often a purge measures the room that it has taken, and looks for new runs.
@@ -143,12 +145,18 @@ impl LsmIndex {
     }
 
     /// Drops the deletions of rows that the index does not have, and returns the bytes by which the batch shrinks the others.
+    /// That is an estimate in any case, so of the rows that are set only a sample is looked up.
     fn drop_needless_deletions(&self, batch: &mut Batch) -> lsm_tree::Result<u64> {
         let (mut deleted_bytes, mut needless, _read) = (0, Vec::new(), self.begin_read());
-        for (key, value) in batch.iter() {
+        let step = batch.len() / SAMPLED_ROWS + 1;
+        for (_, (key, value)) in
+            (1..).zip(batch.iter()).filter(|(count, (_, value))| value.is_none() || count % step == 0)
+        {
             match (self.tree.size_of(key, SeqNo::MAX)?.map(u64::from), value) {
                 (Some(size), None) => deleted_bytes += key.len() as u64 + size,
-                (Some(size), Some(value)) => deleted_bytes += size.saturating_sub(value.len() as u64),
+                (Some(size), Some(value)) => {
+                    deleted_bytes += size.saturating_sub(value.len() as u64) * step as u64
+                }
                 (None, None) => needless.push(key.clone()),
                 (None, Some(_)) => {}
             }
@@ -550,6 +558,16 @@ mod tests {
             index.commit(numbered(0..100, Some(value))).and_then(|()| index.compact()).unwrap();
         }
         assert!(index.tree.disk_space() < 100_000);
+    }
+
+    #[test]
+    fn the_same_holds_for_a_commit_that_is_only_sampled() {
+        let folder = tempfile::tempdir().unwrap();
+        let index = LsmIndex::open(folder.path()).unwrap();
+        for value in [&[7; 1000][..], b""] {
+            index.commit(numbered(0..10_000, Some(value))).and_then(|()| index.compact()).unwrap();
+        }
+        assert!(index.tree.disk_space() < 1_000_000);
     }
 
     /// An index that has just opened takes each marker to hide a row of average size, which here is far too much.

@@ -240,8 +240,8 @@ impl Checkpoint {
         Ok(())
     }
 
-    pub(crate) fn into_outcome(self) -> Outcome {
-        self.outcome.expect("only a checkpoint that has run is finished")
+    pub(crate) fn take_outcome(&mut self) -> Outcome {
+        self.outcome.take().expect("only a checkpoint that has run is finished")
     }
 }
 

@@ -7,7 +7,6 @@ use crate::drives::DriveWork;
 use crate::error::Result;
 use crate::extent_store::Pack;
 use crate::kept_copies::{Copying, Look};
-use crate::memtable::Memtable;
 use crate::prefetch::Prefetch;
 use crate::reclaim::Punch;
 use crate::scrub::Step;
@@ -36,8 +35,10 @@ pub(crate) enum StoreWork {
     WalBatch(WalBatch),
     Pack(Pack),
     Checkpoint(Box<Checkpoint>),
-    /// Compacts the index. It also drops the last checkpoint's memtable, which takes milliseconds.
-    Compact(Option<Arc<Memtable>>),
+    /// Compacts the index. It also drops the last checkpoint, which takes milliseconds.
+    Compact(Option<Box<Checkpoint>>),
+    /// Only drops one, while an earlier compaction goes on.
+    Drop(Option<Box<Checkpoint>>),
     Prefetch(Prefetch),
     Punch(Punch),
     Scrub(Step),
@@ -96,9 +97,13 @@ impl StoreWork {
             Self::WalBatch(batch) => Ok(batch.write(storage)?),
             Self::Pack(pack) => Ok(pack.write(storage)?),
             Self::Checkpoint(checkpoint) => checkpoint.run(storage),
-            Self::Compact(memtable) => {
-                *memtable = None;
+            Self::Compact(finished) => {
+                *finished = None;
                 storage.compact()
+            }
+            Self::Drop(finished) => {
+                *finished = None;
+                Ok(())
             }
             Self::Prefetch(prefetch) => prefetch.run(storage),
             Self::Punch(punch) => Ok(punch.run(storage.disk())?),

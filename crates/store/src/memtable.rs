@@ -135,14 +135,14 @@ impl Memtables {
         &mut self.active.dead
     }
 
-    /// Hands the active memtable to a checkpoint. Reads go on seeing it until [`take_frozen`](Self::take_frozen).
+    /// Hands the active memtable to a checkpoint. Reads go on seeing it until [`forget_frozen`](Self::forget_frozen).
     pub(crate) fn freeze(&mut self) -> Arc<Memtable> {
         assert!(self.frozen.is_none(), "checkpoints never overlap");
         self.frozen.insert(Arc::new(std::mem::take(&mut self.active))).clone()
     }
 
-    pub(crate) fn take_frozen(&mut self) -> Option<Arc<Memtable>> {
-        self.frozen.take()
+    pub(crate) fn forget_frozen(&mut self) {
+        self.frozen = None;
     }
 
     pub(crate) fn has_frozen(&self) -> bool {

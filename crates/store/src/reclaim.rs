@@ -71,14 +71,14 @@ impl Reclaimer {
     }
 
     fn blocks(&self, checkpoints: usize) -> Vec<Range<u64>> {
-        let freed = self.waiting.iter().take(checkpoints).flat_map(|(_, freed)| freed.iter().cloned());
-        RangeSet::from_iter(not_empty(freed)).into_iter().collect()
+        self.waiting.iter().take(checkpoints).flat_map(|(_, freed)| freed.iter().cloned()).collect()
     }
 }
 
 impl Punch {
     pub(crate) fn run(&self, disk: &dyn Disk) -> io::Result<()> {
-        let pieces: Vec<_> = self.blocks.iter().cloned().flat_map(segments).collect();
+        let joined = RangeSet::from_iter(not_empty(self.blocks.iter().cloned()));
+        let pieces: Vec<_> = joined.into_iter().flat_map(segments).collect();
         for pieces in pieces.chunk_by(|a, b| a.0 == b.0) {
             let file = pieces[0].0;
             let is_empty =

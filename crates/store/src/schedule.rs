@@ -1,7 +1,6 @@
 //! When a checkpoint is due, and in which order the jobs that wait are handed out.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_protocol::Instant;
@@ -10,7 +9,6 @@ use crate::Options;
 use crate::checkpoint::Checkpoint;
 use crate::extent_store::ExtentStore;
 use crate::job::StoreWork;
-use crate::memtable::Memtable;
 
 /// How long a job that found the disk full waits before it is tried again.
 const DISK_FULL_RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -54,8 +52,8 @@ pub(crate) struct JobQueue {
     ready: VecDeque<StoreWork>,
     /// A checkpoint that waits for syncs: of the bulk fragments that its rows will name, and of its number.
     checkpoint: Option<Box<Checkpoint>>,
-    /// The memtable of a checkpoint that no compaction has followed yet.
-    uncompacted: Option<Arc<Memtable>>,
+    /// A checkpoint that no compaction has followed yet.
+    uncompacted: Option<Box<Checkpoint>>,
     is_compacting: bool,
     /// Jobs that found the disk full, and when they may be tried again.
     stalled: Vec<StoreWork>,
@@ -66,7 +64,10 @@ impl JobQueue {
     pub(crate) fn push(&mut self, work: StoreWork) {
         match work {
             StoreWork::Checkpoint(checkpoint) => assert!(self.checkpoint.replace(checkpoint).is_none()),
-            StoreWork::Compact(memtable) => self.uncompacted = memtable,
+            StoreWork::Compact(finished) => {
+                let earlier = std::mem::replace(&mut self.uncompacted, finished);
+                self.ready.extend(earlier.is_some().then_some(StoreWork::Drop(earlier)));
+            }
             // Writers are waiting for these fragments.
             StoreWork::Pack(_) => self.ready.push_front(work),
             _ => self.ready.push_back(work),

@@ -173,7 +173,7 @@ impl Store {
         let mut checkpoint = store.freeze();
         store.superblock.allow_now(store.checkpoint, &store.storage)?;
         checkpoint.run(&store.storage)?;
-        store.finish_checkpoint(checkpoint)?;
+        store.finish_checkpoint(Box::new(checkpoint))?;
         store.segment_checker = segments::check(&store.storage, &mut store.superblock)?;
         run_ends::note_end(&store.storage, store.superblock(), identity.server.slot(), store.next_batch())?;
         store.begin_run()?;
@@ -708,7 +708,8 @@ impl Store {
                 self.wal.release(&self.extent_store);
                 self.count_extent_store_bytes(pack.bytes());
             }
-            StoreWork::Checkpoint(checkpoint) => self.finish_checkpoint(*checkpoint)?,
+            StoreWork::Checkpoint(checkpoint) => self.finish_checkpoint(checkpoint)?,
+            StoreWork::Drop(_) => {}
             StoreWork::Compact(_) => {
                 self.jobs.handle_compacted();
                 self.capacity.measure(&self.storage);
@@ -805,9 +806,10 @@ impl Store {
         .with_moved((!self.drives.is_unused()).then(|| self.drives.begin_checkpoint()))
     }
 
-    fn finish_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {
-        let (extent_store_end, outcome) = (checkpoint.extent_store_end(), checkpoint.into_outcome());
-        self.jobs.push(StoreWork::Compact(self.memtables.take_frozen()));
+    fn finish_checkpoint(&mut self, mut checkpoint: Box<Checkpoint>) -> Result<()> {
+        let (extent_store_end, outcome) = (checkpoint.extent_store_end(), checkpoint.take_outcome());
+        self.memtables.forget_frozen();
+        self.jobs.push(StoreWork::Compact(Some(checkpoint)));
         self.checkpoint_room = None;
         self.replicas.finish_checkpoint();
         self.scrubber.handle_checkpoint();

@@ -8,8 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use indexmap::IndexMap;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use sixfold_protocol::entry::Change;
+use sixfold_protocol::hash::KeyedHasher;
 use sixfold_protocol::item::{Key, deletes_users_item};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::{FRAGMENT, InodeId, Version};
@@ -32,7 +34,7 @@ pub(crate) struct Memtables {
 #[derive(Default)]
 pub(crate) struct Memtable {
     /// Every inode that has had a WAL record has a delta, even if the record changed no item or fragment.
-    deltas: BTreeMap<InodeId, Delta>,
+    deltas: IndexMap<InodeId, Delta, KeyedHasher>,
     dead: Dead,
     fragments_in_memory: u64,
     /// The fragments that went straight to the extent store.

@@ -129,6 +129,8 @@ pub(crate) struct Cached {
     last_commit: u64,
     /// The rows that the index has, once the last checkpoint that began has finished.
     rows: Rows,
+    /// Those that the next checkpoint is to give it.
+    next_rows: Rows,
     /// What the state adds to its bucket's digest, and to the counts.
     digest: u64,
     counts: Counts,
@@ -234,7 +236,7 @@ impl Replicas {
         };
         for row in &mark.young_tombstones {
             let mut cached = Cached::of(row.inode, state_in(row.clone(), row.inode)?);
-            cached.rows.tombstone = false;
+            (cached.rows.tombstone, cached.next_rows.tombstone) = (false, false);
             replicas.tombstones.keep_young(row.inode, cached.state.clone(), 0);
             replicas.cache.insert(row.inode, cached);
         }
@@ -277,10 +279,11 @@ impl Replicas {
         let state = Arc::make_mut(&mut cached.state);
         let (was_unsettled, committed) = (state.is_unsettled(), state.replica().replica_state.committed);
         change(state);
+        cached.next_rows = state.rows();
         let aside = state.aside();
         let is_commit = state.replica().replica_state.committed != committed;
         let (digest, counts, is_unsettled) =
-            (state.digest(inode), Counts::of(inode, state), state.is_unsettled());
+            (state.digest(inode), Counts::of(inode, state), cached.next_rows.unsettled);
         let (old_digest, old_counts) =
             (replace(&mut cached.digest, digest), replace(&mut cached.counts, counts));
         if is_commit {
@@ -305,7 +308,8 @@ impl Replicas {
         if old_counts.tombstones > 0 {
             self.tombstones.handle_change(inode, counts.tombstones > 0);
         } else if counts.tombstones > 0 {
-            self.tombstones.push(inode, &self.cache[self.latest].state, self.begun);
+            let cached = &mut self.cache[self.latest];
+            cached.next_rows.tombstone = !self.tombstones.push(inode, &cached.state, self.begun);
         }
         Ok(())
     }
@@ -317,11 +321,15 @@ impl Replicas {
         holes: &[Hole],
         memtables: &mut Memtables,
     ) -> Result<()> {
-        inodes.iter().try_for_each(|&inode| self.update(inode, |_| memtables.carry_inode(inode)))?;
-        holes
-            .iter()
-            .cloned()
-            .try_for_each(|(inode, stripes)| self.update(inode, |_| memtables.carry_hole(inode, stripes)))
+        for &inode in inodes {
+            self.load(inode)?.due = self.begun + 1;
+            memtables.carry_inode(inode);
+        }
+        for (inode, stripes) in holes.iter().cloned() {
+            self.load(inode)?.due = self.begun + 1;
+            memtables.carry_hole(inode, stripes);
+        }
+        Ok(())
     }
 
     pub(crate) fn poll_unsettled(&mut self) -> Option<(InodeId, bool)> {
@@ -364,7 +372,8 @@ impl Replicas {
     pub(crate) fn age_tombstones(&mut self, memtables: &mut Memtables) {
         for inode in self.tombstones.outgrown(self.begun) {
             self.tombstones.handle_change(inode, true);
-            self.cache[&inode].due = self.begun + 1;
+            let cached = &mut self.cache[&inode];
+            (cached.due, cached.next_rows.tombstone) = (self.begun + 1, true);
             memtables.edit(inode, 0, |_, _| 0);
         }
     }
@@ -461,17 +470,17 @@ impl Replicas {
         inodes: impl Iterator<Item = InodeId>,
     ) -> (Vec<Changed>, QueueChange) {
         self.begun += 1;
-        let changed = inodes.map(|inode| {
-            self.being_written.push(inode);
-            let bucket = bucket_of(inode);
-            let cached = self.cache.get_mut(&inode).expect("a changed inode stays in memory");
-            let mut rows = cached.state.rows();
-            rows.tombstone = rows.tombstone && !self.tombstones.is_young(inode);
+        // Each search is a miss of the processor's cache, and in a short loop of their own those overlap.
+        self.being_written.extend(inodes);
+        let find = |inode| self.cache.get_index_of(inode).expect("a changed inode stays in memory");
+        let places = Vec::from_iter(self.being_written.iter().map(find));
+        let changed = places.into_iter().zip(&self.being_written).map(|(place, &inode)| {
+            let cached = &mut self.cache[place];
             Changed {
                 state: cached.state.clone(),
-                old_rows: replace(&mut cached.rows, rows),
-                rows,
-                bucket_digest: self.digests[usize::from(bucket)],
+                old_rows: replace(&mut cached.rows, cached.next_rows),
+                rows: cached.next_rows,
+                bucket_digest: self.digests[usize::from(bucket_of(inode))],
             }
         });
         (changed.collect(), self.tombstones.begin_checkpoint())
@@ -545,7 +554,16 @@ impl Cached {
 
     fn of(inode: InodeId, state: State) -> Self {
         let (rows, digest, counts) = (state.rows(), state.digest(inode), Counts::of(inode, &state));
-        Self { state: Arc::new(state), due: 0, last_commit: 0, rows, digest, counts, used: true }
+        Self {
+            state: Arc::new(state),
+            due: 0,
+            last_commit: 0,
+            rows,
+            next_rows: rows,
+            digest,
+            counts,
+            used: true,
+        }
     }
 }
 

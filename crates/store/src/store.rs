@@ -111,6 +111,8 @@ pub struct Stats {
     pub wal_bytes: u64,
     /// Bytes written to the extent store.
     pub extent_store_bytes: u64,
+    /// Bytes moved to drives.
+    pub moved_bytes: u64,
     /// Times that a read or the scrub met a damaged fragment.
     pub damaged_fragments: u64,
 }
@@ -766,6 +768,7 @@ impl Store {
 
     /// Takes what a checkpoint needs from every part, at one instant.
     fn freeze(&mut self) -> Checkpoint {
+        self.stats.moved_bytes += self.drives.unsaved().map_or(0, |(bytes, _)| bytes);
         self.replicas.age_tombstones(&mut self.memtables);
         let room = self.extent_store.reserve(self.memtables.unwritten_bytes(), self.memtables.dead());
         self.checkpoint_room = Some(room.start).filter(|_| !room.is_empty());

@@ -68,14 +68,16 @@ impl TombstoneQueue {
         }
     }
 
-    /// Takes an inode that has just become a tombstone, after so many checkpoints have `begun`.
-    pub(crate) fn push(&mut self, inode: InodeId, state: &Arc<State>, begun: u64) {
+    /// Takes an inode that has just become a tombstone, after so many checkpoints have `begun`. Returns whether it is young.
+    pub(crate) fn push(&mut self, inode: InodeId, state: &Arc<State>, begun: u64) -> bool {
         let rows = state.rows();
-        if self.young.len() < self.young_max && !(rows.bulk || rows.quarantined || rows.aside) {
+        let is_young = self.young.len() < self.young_max && !(rows.bulk || rows.quarantined || rows.aside);
+        if is_young {
             self.keep_young(inode, state.clone(), begun);
         } else {
             self.fresh.insert(inode);
         }
+        is_young
     }
 
     pub(crate) fn keep_young(&mut self, inode: InodeId, state: Arc<State>, begun: u64) {
@@ -87,10 +89,6 @@ impl TombstoneQueue {
         if self.young.remove(&inode).is_some() && is_still {
             self.fresh.insert(inode);
         }
-    }
-
-    pub(crate) fn is_young(&self, inode: InodeId) -> bool {
-        self.young.contains_key(&inode)
     }
 
     /// The young ones that came before so many checkpoints had `begun`.

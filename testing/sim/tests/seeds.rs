@@ -119,7 +119,17 @@ fn a_long_life_within_the_fault_budget_costs_no_mend_and_hides_no_restore() {
 fn promises_hold_while_drives_fail() {
     let summary = simulate_all(0..150, Runs::Drives, 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    assert_reached(&summary, &["disk.lostdrive", "disk.replaceddrive", "disk.olddrive", "disk.empty"]);
+    assert_reached(
+        &summary,
+        &[
+            "disk.lostdrive",
+            "disk.replaceddrive",
+            "disk.olddrive",
+            "disk.empty",
+            "store.moved_bytes",
+            "server.repaired_fragments",
+        ],
+    );
 }
 
 #[test]

@@ -88,6 +88,7 @@ impl Process {
             Self::Server(server, _) => {
                 let stats = server.stats();
                 tally.add_fields("server", &stats.replica);
+                tally.add_fields("store", &stats.replica.store);
                 tally.add_fields("client", &stats.client);
                 tally.add("store.checkpoints", stats.replica.store.checkpoints);
                 tally.add("store.damaged_fragments", stats.replica.store.damaged_fragments);

@@ -9,6 +9,8 @@ use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::{InodeId, Instant, Version};
 
+use sixfold_store::Standing;
+
 use crate::acceptor::Acceptor;
 use crate::context::Context;
 use crate::heal::Backlog;
@@ -120,9 +122,11 @@ impl Shard {
             }
         }
         cx.store.remember_damaged(self.backlog.all_damage());
-        cx.store.set_intact(
-            cx.peering.votes() && cx.peering.loss().is_none() && self.backlog.finished_pass() > 0,
-        );
+        cx.store.set_standing(match (cx.peering.votes(), cx.peering.loss()) {
+            (true, Some(_)) => Standing::Rebuilding,
+            (true, None) if self.backlog.finished_pass() > 0 => Standing::Intact,
+            _ => Standing::Unproven,
+        });
         if cx.peering.loss().is_some() {
             cx.store.distrust_fragments();
         } else if self.backlog.count_repairable() == 0 {

@@ -127,12 +127,23 @@ struct Dying {
     segments: Vec<u64>,
 }
 
+/// What a store's peers have shown of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It may be an old or empty store that has been started by mistake.
+    Unproven,
+    /// It has lost data, and they are refilling it.
+    Rebuilding,
+    /// It lacks nothing.
+    Intact,
+}
+
 /// How things stand in the rest of the store.
 #[derive(Clone, Copy)]
 pub(crate) struct Flash {
     pub end: u64,
     pub pressure: Pressure,
-    pub is_intact: bool,
+    pub standing: Standing,
     pub has_copies: bool,
 }
 
@@ -289,10 +300,10 @@ impl Drives {
         self.bury();
         let has_room = self.has_room();
         // An old store has no other way to find room for a rebuild.
-        let is_stuck = !has_room && flash.pressure > Pressure::None;
+        let is_stuck = flash.standing == Standing::Rebuilding && !has_room && flash.pressure > Pressure::None;
         let may_free = !self.options.is_backup
             && unless_planted!(
-                !flash.has_copies && (flash.is_intact || is_stuck),
+                !flash.has_copies && (flash.standing == Standing::Intact || is_stuck),
                 "free-drives-of-any-store",
                 true
             );

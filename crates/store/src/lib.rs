@@ -56,6 +56,7 @@ pub use disk::{
     AWAY, BLOCK, Batch, Bay, Bays, Blocks, Cache, Disk, DriveId, FileName, FolderBay, FolderDisk, Found,
     Index, Label, OtherStores, Scan,
 };
+pub use drives::Standing;
 pub use error::StoreError;
 pub use format::FORMAT;
 pub use identity::Identity;

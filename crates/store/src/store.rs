@@ -18,7 +18,7 @@ use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, Version, unless_plant
 use crate::capacity::Capacity;
 use crate::checkpoint::{Checkpoint, Mark};
 use crate::disk::{Disk, FileName, OtherStores};
-use crate::drives::{Drives, Flash};
+use crate::drives::{Drives, Flash, Standing};
 use crate::error::Result;
 use crate::extent_store::{ExtentStore, SEGMENT};
 use crate::format::row;
@@ -88,8 +88,7 @@ pub struct Store {
     writing_jobs: usize,
     kept_copies: KeptCopies,
     drives: Drives,
-    /// Whether its peers have shown that it is no old copy.
-    is_intact: bool,
+    standing: Standing,
     stats: Stats,
 }
 
@@ -146,7 +145,7 @@ impl Store {
             capacity: Capacity::new(space, options.reserve_bytes),
             kept_copies: KeptCopies::new(storage.disk().other_stores()?),
             drives: Drives::open(storage.clone(), identity, options, mark.next_drive_segment)?,
-            is_intact: false,
+            standing: Standing::Unproven,
             storage,
             options: options.for_disk(space.total_bytes),
             verifier: Verifier::new(superblock.notes().is_some_and(|notes| notes.is_unverified)),
@@ -413,9 +412,9 @@ impl Store {
         self.segment_checker.is_active() || self.drives.may_lack_fragments()
     }
 
-    /// Says whether the store is known to be neither old nor damaged. Until it is, nothing is freed on its drives.
-    pub fn set_intact(&mut self, is_intact: bool) {
-        self.is_intact = is_intact;
+    /// Nothing is freed on the store's drives until it is intact, unless its rebuild has no other room.
+    pub fn set_standing(&mut self, standing: Standing) {
+        self.standing = standing;
     }
 
     /// Each drive, and each bay that has none.
@@ -428,7 +427,7 @@ impl Store {
         Flash {
             end: self.extent_store.first_unwritten(),
             pressure: self.unclaimed().pressure(),
-            is_intact: self.is_intact,
+            standing: self.standing,
             has_copies: !(damaged.is_empty() && kept.is_empty()),
         }
     }

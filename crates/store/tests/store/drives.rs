@@ -8,7 +8,7 @@ use sixfold_protocol::drive::DriveState;
 use sixfold_protocol::entry::{Change, Extent, FragmentRange};
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::{FRAGMENT, InodeId, Instant, ServerId};
-use sixfold_store::{FolderBay, FolderDisk, Identity, Options, Patch, Store, WalRecord};
+use sixfold_store::{FolderBay, FolderDisk, Identity, Options, Patch, Standing, Store, WalRecord};
 
 use crate::support::*;
 
@@ -49,7 +49,7 @@ impl Rig {
         let bays = Vec::from_iter((0..drives).map(|_| disk.add_bay()));
         bays.iter().zip(0..).for_each(|(bay, id)| drop(bay.swap(Some(MemoryDrive::new(IDENTITY, id)))));
         let mut store = open_with(disk.clone(), OPTIONS());
-        store.set_intact(true);
+        store.set_standing(Standing::Intact);
         Self { disk, bays, store, now: Instant(0) }
     }
 
@@ -132,7 +132,7 @@ fn the_room_of_a_deleted_file_comes_back_also_to_a_drive_that_was_away_across_a_
     sync(&mut rig.store, FILE, delete(2));
     rig.pass(60);
     rig.restart();
-    rig.store.set_intact(true);
+    rig.store.set_standing(Standing::Intact);
     rig.bays[0].swap(away);
     rig.pass(60);
     assert!((100 * 1024..120 * 1024).contains(&rig.on_drives()), "{}", rig.on_drives());
@@ -252,7 +252,25 @@ fn a_store_that_may_be_the_wrong_one_frees_nothing_on_the_drives() {
     rig.disk.restore(&Default::default());
     rig.restart();
     assert_eq!(rig.on_drives(), used);
-    rig.store.set_intact(true);
+    rig.store.set_standing(Standing::Intact);
+    rig.pass(5);
+    assert_eq!(rig.on_drives(), 0);
+}
+
+#[test]
+fn only_a_rebuild_that_has_no_room_deletes_what_the_lost_store_had() {
+    let mut rig = Rig::filled(1);
+    rig.bays[0].set_capacity(rig.on_drives());
+    rig.disk.restore(&Default::default());
+    rig.disk.set_capacity(64 << 20);
+    rig.restart();
+    rig.store.set_standing(Standing::Rebuilding);
+    rig.pass(5);
+    rig.store.set_standing(Standing::Unproven);
+    rig.disk.set_capacity(rig.disk.used_bytes(|_| true) * 5 / 4);
+    rig.pass(5);
+    assert!(rig.on_drives() > 0);
+    rig.store.set_standing(Standing::Rebuilding);
     rig.pass(5);
     assert_eq!(rig.on_drives(), 0);
 }
@@ -271,7 +289,7 @@ fn a_kept_copy_keeps_what_it_has_on_the_drives() {
 
     rig.disk.restore(&later);
     rig.restart();
-    rig.store.set_intact(true);
+    rig.store.set_standing(Standing::Intact);
     rig.pass(5);
     assert_eq!(rig.on_drives(), 0);
 }

@@ -19,6 +19,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [audits-before-sessions](decisions/audits-before-sessions.md) | A mount's session waits for an audit | current |
 | [audits](decisions/audits.md) | A move leaves its receipts with the other set | current |
 | [borrowed-receipts](decisions/borrowed-receipts.md) | A reader borrows other mounts' receipts | current |
+| [brief-files](decisions/brief-files.md) | What files that live for seconds cost a store | current |
 | [bulk-data](decisions/bulk-data.md) | Bulk data: where the time goes | current |
 | [confined-mounts](decisions/confined-mounts.md) | Mounting a subfolder, and squashing root | current |
 | [credentials](decisions/credentials.md) | Credentials, and a description that spreads by itself | current |
@@ -27,6 +28,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [dead-relays](decisions/dead-relays.md) | A dead client's write that lands late | current |
 | [disputed-commits](decisions/disputed-commits.md) | Keeping a disputed commit aside | superseded |
 | [diverged-stores](decisions/diverged-stores.md) | When a diverged store may catch up | current |
+| [drives](decisions/drives.md) | Drives lie behind the flash | current |
 | [encryption](decisions/encryption.md) | Encryption: rustls for the records, and handshakes on other threads | current |
 | [errors-for-guessed-names](decisions/errors-for-guessed-names.md) | An error where the mount guessed about names | current |
 | [exact-sizes](decisions/exact-sizes.md) | Every holder hears of every size | current |
@@ -83,6 +85,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [parts-of-ring-reads](decisions/parts-of-ring-reads.md) | A ring gets no part of a read | current |
 | [permissions](decisions/permissions.md) | Checking permissions where the operation runs | current |
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
+| [purges-beside-commits](decisions/purges-beside-commits.md) | A purge of the index holds no commit up | current |
 | [putting-back](decisions/putting-back.md) | When a salvage puts a version back | superseded |
 | [read-leases](decisions/read-leases.md) | Read leases | current |
 | [readers-locks](decisions/readers-locks.md) | File locks for a read-only credential | current |

@@ -37,6 +37,7 @@ Background work fell by two thirds, from 7% of a core to 2%. A file that is made
 
 - **Unused numbers.** The first lock of a new file cost each of six servers a job, two wake-ups, two searches and a packet of its own. The trial shows only the searches. A highest number would not do, since 600 clients count through
   blocks of their own. So the store keeps the used numbers as at most 4,096 ranges, in its mark. Failed creates leave short gaps, which are closed first, or they would crowd out the clients' blocks.
+  Of the simulator's runs, only those with drives use the ranges. The others still send every new inode through a job: that is the path with more races, and their staged tests lean on its timing.
 - **Clearing twice.** The deletion clears an inode's items and spans, and the erasure did so again, with two scans that found nothing. That was the largest cost, and we had not expected it.
 - **Young tombstones.** Erasing them before any checkpoint would gain nothing at the peak, where checkpoints come about as often as the grace period ends. So for up to eight checkpoints they are saved in the mark, which is one row.
   That costs up to 2 MB a checkpoint, and the memory of 32,768 tombstones. It leaves no markers, which bring purges on.

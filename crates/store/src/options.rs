@@ -29,6 +29,9 @@ pub struct Options {
     pub bulk_fragments: u64,
     /// About this many replicas are kept in memory; more if the index lacks their changes.
     pub cached_replicas: usize,
+    /// So many ranges of used inode numbers are kept, which should be twice the clients that make files at one time. With
+    /// none, even a new inode is looked for in the index.
+    pub number_ranges: usize,
     /// Room kept for recoveries, deletions and checkpoints; at most an eighth of the disk.
     pub reserve_bytes: u64,
     /// How fast the scrub reads.
@@ -65,6 +68,7 @@ impl Default for Options {
             young_checkpoints: 8,
             bulk_fragments: 32,
             cached_replicas: 131_072,
+            number_ranges: 4096,
             reserve_bytes: 1 << 30,
             scrub_bytes_per_second: 16 << 20,
             scrub_rest: Duration::from_secs(600),
@@ -118,6 +122,7 @@ impl Options {
             young_checkpoints: 2,
             bulk_fragments: 4,
             cached_replicas: 4,
+            number_ranges: 0,
             reserve_bytes: 1 << 20,
             scrub_bytes_per_second: 256 << 10,
             scrub_rest: Duration::from_secs(5),

@@ -215,7 +215,7 @@ impl Replicas {
             asides.extend(Cached::read(&storage, id, false)?.state.aside().map(|aside| (id, aside)));
         }
         let mut replicas = Self {
-            used_numbers: UsedNumbers::open(&storage, mark.used_numbers.as_deref())?,
+            used_numbers: UsedNumbers::open(&storage, mark.used_numbers.as_deref(), options.number_ranges)?,
             storage,
             asides,
             cache: IndexMap::default(),

@@ -127,7 +127,7 @@ impl Bay for FolderBay {
                     rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
                     read_blocks(&file, offsets.start, &mut blocks).map_err(about(&path))?;
                 }
-                None => drop(path.with_file_name("").metadata()?),
+                None => _ = path.with_file_name("").metadata()?,
             }
             Ok(blocks)
         })

@@ -87,6 +87,8 @@ impl Drive {
 
     pub(super) fn add_drives(&mut self, owner: Identity, count: u64) {
         self.owner = Some(owner);
+        // In other runs every first request about an inode waits for a job, as a cold one does.
+        self.options.number_ranges = if count > 0 { 8 } else { 0 };
         (0..count).for_each(|_| drop(self.disk.add_bay().swap(self.new_drive())));
     }
 

@@ -17,7 +17,7 @@ fn bay(cluster: &Cluster, server: usize, number: usize) -> PathBuf {
 }
 
 fn kibibytes_in(folder: &Path) -> usize {
-    let counted = Command::new("du").arg("-sk").arg(folder).output().unwrap().stdout;
+    let counted = Command::new("du").arg("-skL").arg(folder).output().unwrap().stdout;
     String::from_utf8(counted).unwrap().split_whitespace().next().unwrap().parse().unwrap()
 }
 
@@ -64,8 +64,8 @@ fn a_lost_drive_is_replaced_while_its_server_goes_on_voting() {
     assert!(fs::read(cluster.path(2, "1")).unwrap() == noise(1, FILE_BYTES));
     assert_eq!(fs::read_dir(&lost).unwrap().count(), 0);
 
-    sixfold("drive add --data", &[&cluster.data(0), &lost]).succeeded();
-    sixfold("drive add --data", &[&cluster.data(1), &lost]).failed_with(&["a drive of server 0"]);
+    sixfold("drive add --data {} {}", &[&cluster.data(0), &lost]).succeeded();
+    sixfold("drive add --data {} {}", &[&cluster.data(1), &lost]).failed_with(&["a drive of server 0"]);
     check_server_0(&cluster, load, &[1]);
 }
 
@@ -88,7 +88,7 @@ fn a_drained_drive_can_be_removed() {
     let cluster = cluster_for_load("--drives 2");
     write_and_move(&cluster, 1);
     let load = Load::start(&cluster);
-    sixfold("drive drain", &[&bay(&cluster, 0, 1)]).succeeded();
+    sixfold("drive drain {}", &[&bay(&cluster, 0, 1)]).succeeded();
     await_status(&cluster, "drive 1 of server 0: drained");
     fs::remove_dir_all(bay(&cluster, 0, 1)).unwrap();
     check_server_0(&cluster, load, &[1]);
@@ -128,8 +128,9 @@ fn a_backup_opens_with_its_drives_and_leaves_them_as_they_are() {
     let (before, opened) = (listing(), cluster.dir.join("opened"));
     let folders =
         Vec::from_iter([opened.clone()].into_iter().chain((0..4).map(|server| cluster.data(server))));
-    sixfold("backup open --dir", &Vec::from_iter(folders.iter().map(PathBuf::as_path))).succeeded();
+    sixfold("backup open --dir {} {} {} {} {}", &Vec::from_iter(folders.iter().map(PathBuf::as_path)))
+        .succeeded();
     let read = fs::read(opened.join("mnt/0/1"));
-    sixfold("backup close --dir", &[&opened]).succeeded();
+    sixfold("backup close --dir {}", &[&opened]).succeeded();
     assert!(read.unwrap() == noise(1, FILE_BYTES) && listing() == before);
 }

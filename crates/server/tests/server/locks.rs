@@ -155,7 +155,7 @@ fn a_surrender_ends_only_the_leases_that_were_asked_for_before_it() {
 
 #[test]
 fn a_cold_inode_is_read_in_a_job_while_other_locks_are_granted() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::with_all_numbers_used();
     rig.sync();
     rig.hello(1, 1);
     let Request::Inode(_, asked) = lock(1) else { unreachable!() };
@@ -163,4 +163,14 @@ fn a_cold_inode_is_read_in_a_job_while_other_locks_are_granted() {
     assert_eq!(granted(&rig.send_cold(1, cold)), None);
     let after_the_job = rig.sync_while(|rig| assert!(granted(&rig.send(1, lock(1))).is_some()));
     assert!(granted(&after_the_job).is_some());
+}
+
+#[test]
+fn the_lock_of_a_new_inode_waits_for_no_job() {
+    let mut rig = Rig::new();
+    rig.sync();
+    rig.hello(1, 1);
+    let Request::Inode(_, asked) = lock(1) else { unreachable!() };
+    let new = Request::Inode(sixfold_protocol::InodeId(INODE.0 + (1 << 30)), asked);
+    assert!(granted(&rig.send_cold(1, new)).is_some());
 }

@@ -64,7 +64,13 @@ impl Rig {
 
     /// A server that keeps only the inodes in use in memory, and parks the requests about the others.
     pub(crate) fn forgetful(limits: Limits) -> Self {
-        Self::start(None, limits, Options { cached_replicas: 0, ..Options::default() })
+        Self::start(None, limits, Options { cached_replicas: 0, number_ranges: 0, ..Options::default() })
+    }
+
+    /// A server whose store may have any inode in its index.
+    pub(crate) fn with_all_numbers_used() -> Self {
+        let options = Options { number_ranges: 0, ..Options::default() };
+        Self::start(None, Limits { parked_bytes: 0, ..Limits::default() }, options)
     }
 
     fn start(starting: impl IntoIterator<Item = ServerId>, limits: Limits, options: Options) -> Self {

@@ -10,6 +10,7 @@ mod contended_names;
 mod disputes;
 mod errands;
 mod failover;
+mod hand_overs;
 mod hard_waits;
 mod holes;
 mod hostile_writers;

@@ -22,6 +22,9 @@ On separate machines, hosts took up to half of a server's processor time, and [t
 A home cannot tell whether it is slow or only popular, and need not. It gives away half of its calls at a time, and stops when its queue has gone. Only a group with most of the calls may take the queue along.
 That one goes last, an heir never passes it on, and each relapse makes the hold four times as long.
 
+**A few clients prove no queue.** At first 100 calls a second were enough. Seven of the simulator's fixed seeds then lost read leases that they should have kept, we think to clocks that drift by 3% or to
+uneven links, beside idle peers whose queue is nil. A home now needs 16 callers.
+
 **A slow server with no work looks like the best heir.** So a home that has handed anything over tells its peers that it takes nothing.
 
 ## How clients learn

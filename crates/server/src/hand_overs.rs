@@ -9,15 +9,15 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{Heirs, Reply};
 use sixfold_protocol::{GroupId, Instant, SET_SIZE};
 
 /// The calls of one round give one measure of the queue.
 const ROUND: Duration = Duration::from_millis(250);
-/// A home that has fewer calls in a round hands over no first group, since one client's hiccup could make the whole queue.
-const CALLS_MIN: u32 = 25;
+/// A home that has fewer callers in a round hands over no first group. One client's link or clock could make the whole queue.
+const CALLERS_MIN: usize = 16;
 /// No call counts as later than this.
 const LATE_MAX: Duration = Duration::from_secs(1);
 /// A queue is worth leaving if it is twice as long as the other, and this much more.
@@ -42,6 +42,7 @@ pub(crate) struct HandOvers {
     /// The calls of this round, and how late they were in all.
     calls: HashMap<GroupId, u32>,
     lateness: Duration,
+    callers: HashSet<LinkId>,
     /// The mean of the last rounds.
     queue: Duration,
     /// For how many rounds the queue has been far longer than most peers'.
@@ -64,7 +65,10 @@ impl HandOvers {
             .then(|| self.tell(link))
     }
 
-    pub(crate) fn note_call(&mut self, group: GroupId, late_by: Duration) {
+    pub(crate) fn note_call(&mut self, link: LinkId, group: GroupId, late_by: Duration) {
+        if self.callers.len() < CALLERS_MIN {
+            self.callers.insert(link);
+        }
         *self.calls.entry(group).or_default() += 1;
         self.lateness += late_by.min(LATE_MAX);
     }
@@ -95,7 +99,8 @@ impl HandOvers {
         let latest = lateness.checked_div(count).unwrap_or_default();
         (self.queue, self.round_began_at) = ((self.queue + latest) / 2, now);
         let shorter = peers.iter().filter(|&&peer| is_far_longer(latest, peer)).count();
-        let stands = shorter >= SET_SIZE / 2 && (count >= CALLS_MIN || !self.heirs.is_empty());
+        let has_crowd = self.callers.drain().len() >= CALLERS_MIN;
+        let stands = shorter >= SET_SIZE / 2 && (has_crowd || !self.heirs.is_empty());
         self.stood_for = if stands { self.stood_for + 1 } else { 0 };
         let has_moved = if self.stood_for >= STANDS_FOR {
             let own = calls.into_iter().filter(|(group, _)| group.homes()[0] == slot);

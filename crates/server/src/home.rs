@@ -143,7 +143,7 @@ impl Home {
         }
         // A large request may only have been slow on its client's link.
         if forward.op.len() < KEPT_BYTES_MIN {
-            self.hand_overs.note_call(inode.group(), self.client.now() - forward.due_at);
+            self.hand_overs.note_call(link, inode.group(), self.client.now() - forward.due_at);
         }
         if let Some((Forward { op, .. }, _)) = self.kept.remove(&(link, inode, forward.id)) {
             self.forward_bytes.remove(forward.id.client.credential(), op.len());

@@ -4,7 +4,7 @@
 //! median is what must meet the budget. The simulator's `round_trips/budgets.rs` has the exact counts.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{Read, Seek, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::thread;
@@ -115,7 +115,16 @@ fn looks_and_writes_keep_to_their_budgets() {
     // The kernel asks about a file several times on its way to it, but only one answer needs the size.
     assert_eq!(cost(cluster, others_turn, |_| _ = fs::metadata(path(1, 0, "3"))), ONE_REQUEST, "hot stat");
     let reopen = |_| _ = File::options().read(true).write(true).open(path(1, 0, "3")).unwrap();
-    assert_eq!(cost(cluster, others_turn, reopen), ONE_REQUEST, "hot open");
+    assert_eq!(cost(cluster, others_turn, reopen), FREE, "hot open");
     let reopen = |_| _ = File::options().append(true).open(path(1, 0, "3")).unwrap();
-    assert_eq!(cost(cluster, others_turn, reopen), ONE_REQUEST, "hot open for writing");
+    assert_eq!(cost(cluster, others_turn, reopen), FREE, "hot open for writing");
+
+    // Each machine's reference lasts through the other's notices.
+    let log = |mount| {
+        let mut file = File::options().append(true).open(path(mount, 0, "5")).unwrap();
+        file.write_all(&line).unwrap();
+        file.stream_position().unwrap()
+    };
+    let append = |end| assert_eq!(log(1), end + line.len() as u64);
+    assert_eq!(cost(cluster, |_| log(2), append), WRITE_AT_HOME, "hot append with its open and close");
 }

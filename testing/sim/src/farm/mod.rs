@@ -12,6 +12,7 @@ mod failover;
 mod hard_waits;
 mod holes;
 mod hostile_writers;
+mod hot_files;
 mod inode_numbers;
 mod kept_copies;
 mod last_copies;

@@ -74,35 +74,3 @@ fn an_append_with_its_open_takes_one_request_and_up_to_four_round_trips() {
     let (requests, calls) = (farm.of_mounts(&mounts).forwarded - before, appends.iter().flat_map(Program::times));
     assert!(requests <= calls.count() as u64 * 11 / 10, "{requests} requests");
 }
-
-#[test]
-fn probe() {
-    for (pause, appends) in [(0, true), (4, true), (12, true), (40, true), (0, false), (12, false)] {
-        let (mut farm, file, mounts) = far_apart(WRITERS);
-        let _open = Vec::from_iter(mounts.iter().map(|&node| farm.client(node).refer(file, OPEN_TO_WRITE)));
-        for &node in &mounts {
-            let client = farm.client(node);
-            let it = client.clone();
-            client.spawn(futures::StreamExt::for_each(client.notices(), move |notice| {
-                let own = it.clone();
-                it.spawn(async move { own.sleep(ROUND_TRIP / 2).await; if let sixfold_fs::News::Review{..} = notice.news { _ = own.review(file).await; } drop(notice) });
-                async {}
-            }));
-        }
-        let programs = Vec::from_iter(mounts.iter().map(|&node| {
-            farm.repeat(node, pause * ROUND_TRIP + ROUND_TRIP / 3, move |client| async move {
-                client.sleep(ROUND_TRIP.mul_f64((client.now().0 % 997) as f64 / 2000.0)).await;
-                if appends { client.append(file, LINE).await.map(drop) } else { client.write(file, 0, LINE).await }
-            })
-        }));
-        farm.pass(2 * SECOND);
-        programs.iter().flat_map(Program::times).for_each(drop);
-        let before = farm.of_homes();
-        farm.pass(4 * SECOND);
-        let after = farm.of_homes();
-        let mut times = Vec::from_iter(programs.iter().flat_map(Program::times));
-        times.sort_unstable();
-        let at = |p: usize| times[times.len() * p / 100].div_duration_f64(ROUND_TRIP) - 0.25;
-        eprintln!("PROBE pause {pause} appends {appends}: n {} p50 {:.2} p99 {:.2} entries {} rounds {}", times.len(), at(50), at(99), after.entries - before.entries, after.notices_sent - before.notices_sent);
-    }
-}

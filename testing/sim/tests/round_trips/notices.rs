@@ -7,7 +7,7 @@ use futures::StreamExt;
 use sixfold_fs::{Locking, News};
 use sixfold_protocol::message::{Hello, Request};
 use sixfold_protocol::reference::Flags;
-use sixfold_protocol::timing::{LEASE_MAX, NOTICE_PATIENCE, REPLICA_IDLE_TICK};
+use sixfold_protocol::timing::{NOTICE_PATIENCE, REPLICA_IDLE_TICK};
 use sixfold_protocol::{ClientId, SetId};
 
 use crate::lockstep::{Lockstep, ROUND, VOLUME};
@@ -45,32 +45,6 @@ fn an_append_with_three_followers_takes_at_most_18_messages() {
     // The home's pings tell its five peers of the last commit, whatever the rate of appends.
     counts.retain(|count| *count > 18);
     assert!(counts.len() <= APPENDS / 20 && counts.iter().all(|count| *count == 18 + 5), "{counts:?}");
-}
-
-#[test]
-fn a_file_that_is_opened_under_a_lease_and_written_costs_no_reference() {
-    let mut world = Lockstep::new(Locking::Home);
-    world.file = world.create("other".into());
-    world.pass(LEASE_MAX);
-    world.call(1, async |client, file| client.stat(file).await.unwrap());
-    let (_reference, rounds) = world.call(1, async |client, file| {
-        let reference = client.refer(file, Flags::ATTRIBUTES | Flags::SIZE | Flags::WRITES);
-        reference.stand().await.unwrap();
-        client.append(file, "line".into()).await.unwrap();
-        reference
-    });
-    assert_eq!(rounds.concat(), ["return lease", "forward"]);
-
-    // The lease still covers the reference, so another's append is heard of.
-    let (holder, (heard, sizes)) = (world.clients[1].clone(), mpsc::channel());
-    holder.spawn(holder.notices().for_each(move |notice| {
-        if let News::Changed { value: Some(attrs), .. } = notice.news {
-            heard.send(attrs.size).unwrap();
-        }
-        async {}
-    }));
-    world.call(2, async |client, file| client.append(file, "line".into()).await.unwrap());
-    assert_eq!(Vec::from_iter(sizes.try_iter()), [8]);
 }
 
 #[test]

@@ -23,6 +23,7 @@ use sixfold_protocol::{
 
 use crate::cache::Cache;
 use crate::company::Company;
+use crate::overwritten::Overwritten;
 use crate::session::{Growth, Sessions};
 use crate::{StateMachine, Stop};
 
@@ -51,6 +52,7 @@ pub struct Object<'a, S> {
     pub(crate) caller: ClientId,
     /// The items whose parked reads are to run again, although they have not changed.
     pub(crate) woken: Vec<Key>,
+    pub(crate) overwritten: Overwritten,
 }
 
 impl<'a, S: StateMachine> Object<'a, S> {
@@ -71,6 +73,7 @@ impl<'a, S: StateMachine> Object<'a, S> {
             may_park: false,
             caller: ClientId::default(),
             woken: Vec::new(),
+            overwritten: Overwritten::default(),
             committed,
             cache,
             batch: None,
@@ -304,6 +307,7 @@ impl<'a, S: StateMachine> Object<'a, S> {
         };
         let (first, count) = (start / STRIPE as u64, whole.len() / STRIPE);
         self.batch().runs.insert(first, whole.clone());
+        self.overwritten.note(self.cache, first..first + count as u64);
         self.cache.write_stripes(first, whole);
         self.cache.set_allocated(first..first + count as u64, true);
     }
@@ -312,6 +316,7 @@ impl<'a, S: StateMachine> Object<'a, S> {
     pub fn punch(&mut self, stripes: Range<u64>) {
         if !stripes.is_empty() {
             self.batch().punch(stripes.clone());
+            self.overwritten.note(self.cache, stripes.clone());
             self.cache.punch(stripes.clone());
             self.cache.set_allocated(stripes, false);
         }
@@ -388,6 +393,7 @@ pub struct CommittedView<'a, S> {
     pub(crate) committed: u64,
     pub(crate) state: KnownState<'a>,
     pub(crate) item: &'a dyn Fn(&Key) -> Option<Option<&'a Bytes>>,
+    pub(crate) data: &'a dyn Fn(Range<u64>) -> Option<Bytes>,
 }
 
 /// Which committed state a read may be ordered at.
@@ -406,7 +412,7 @@ impl<'a, S: StateMachine> CommittedView<'a, S> {
         state: &'a S,
         item: &'a dyn Fn(&Key) -> Option<Option<&'a Bytes>>,
     ) -> Self {
-        Self { id, latest: state, committed: u64::MAX, state: KnownState::StablePart, item }
+        Self { id, latest: state, committed: u64::MAX, state: KnownState::StablePart, item, data: &|_| None }
     }
 
     /// The object's id.
@@ -442,6 +448,16 @@ impl<'a, S: StateMachine> CommittedView<'a, S> {
     /// Like [`state`](Self::state), but all except the [stable part](sixfold_protocol::read_lease::Part) may be old.
     pub fn stable_part(&self) -> Option<Cow<'_, S>> {
         if let KnownState::StablePart = self.state { Some(Cow::Borrowed(self.latest)) } else { self.state() }
+    }
+
+    /// The state from before the log entries in flight, if there are any and a read may be ordered there.
+    pub fn earlier_state(&self) -> Option<S> {
+        if let KnownState::Before(metadata) = self.state { Some(S::load(self.id, metadata)) } else { None }
+    }
+
+    /// These bytes of that state's data, if they are few and known.
+    pub fn earlier_data(&self, bytes: Range<u64>) -> Option<Bytes> {
+        (self.data)(bytes)
     }
 
     /// An item's value or its absence, if that is known, committed and current.

@@ -18,7 +18,7 @@ use super::directory::entries_if_few;
 use super::view::refuse;
 use super::{Edit, Operation, Step, View};
 use crate::identity::Identity;
-use crate::inode::{Attrs, Extender, InodeState};
+use crate::inode::{Attrs, Extender, InodeState, Kind};
 use crate::item::{Family, TARGET_BYTES_MAX};
 use crate::{Conflict, Error};
 
@@ -145,6 +145,14 @@ impl Operation for Read {
     fn apply(&self, inode: &mut View) -> Step<Bytes> {
         let end = self.0.end.min(inode.file()?.size);
         inode.read(self.0.start.min(end)..end)
+    }
+
+    /// With no write in flight, a read takes the usual way, on which the leader reads ahead.
+    fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Bytes> {
+        let state =
+            view.earlier_state().filter(|it| it.page_holder.or(view.latest().page_holder).is_none())?;
+        let end = self.0.end.min(state.attrs().filter(|attrs| attrs.kind == Kind::File)?.size);
+        view.earlier_data(self.0.start.min(end)..end)
     }
 }
 

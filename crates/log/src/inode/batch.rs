@@ -14,6 +14,7 @@ use crate::cache::Cache;
 use crate::call::{Call, Caller};
 use crate::company::Company;
 use crate::context::Context;
+use crate::overwritten::Overwritten;
 use crate::reply_cache::{Tried, run_once};
 use crate::{Object, StateMachine};
 
@@ -35,14 +36,29 @@ pub(super) struct Limits {
     pub(super) company: Company,
 }
 
+/// What goes into a log entry, and what the leader keeps beside that until it commits.
+#[derive(Default)]
+pub(super) struct Changes {
+    pub(super) batch: Batch,
+    /// Who must hear of them.
+    pub(super) unnoticed: Change,
+    pub(super) overwritten: Overwritten,
+}
+
+impl Changes {
+    pub(super) fn absorb(&mut self, later: Self) {
+        self.batch.absorb(later.batch);
+        self.unnoticed = self.unnoticed.and(later.unnoticed);
+        self.overwritten.append(later.overwritten);
+    }
+}
+
 /// What a batch has done. None of its answers may be given before its changes, and all earlier ones, are committed.
 pub(super) struct Ran<S: StateMachine> {
     pub(super) results: Results<S>,
     /// The calls whose changes can wait for a later log entry.
     pub(super) deferrable: Results<S>,
-    pub(super) changes: Option<Batch>,
-    /// Who must hear of those changes.
-    pub(super) unnoticed: Change,
+    pub(super) changes: Option<Changes>,
     /// Whether there is any change that cannot wait.
     pub(super) is_urgent: bool,
     /// The reads that wait for an item to change.
@@ -138,8 +154,9 @@ pub(super) fn run<S: StateMachine>(
         queue.offer_each(|call| if call.blocked_by.is_some() { try_call(call) } else { Some(call) });
     }
     let woken = std::mem::take(&mut object.woken);
-    let (changes, _) = object.finish();
+    let overwritten = std::mem::take(&mut object.overwritten);
+    let changes = object.finish().0.map(|batch| Changes { batch, unnoticed, overwritten });
     wants.append(&mut wants_of_reads);
     too_old.into_iter().for_each(|call| call.hand_back(cx, Forwarded::BelowLowWaterMark(committed.seq), &[]));
-    Ran { results, deferrable, changes, unnoticed, is_urgent, parked, woken, wants }
+    Ran { results, deferrable, changes, is_urgent, parked, woken, wants }
 }

@@ -71,6 +71,7 @@ fn an_append_with_its_open_takes_one_request_and_up_to_four_round_trips() {
     assert!(append < 4.4, "{append} round trips");
     let before = farm.of_mounts(&mounts).forwarded;
     farm.pass(2 * SECOND);
-    let (requests, calls) = (farm.of_mounts(&mounts).forwarded - before, appends.iter().flat_map(Program::times));
+    let (requests, calls) =
+        (farm.of_mounts(&mounts).forwarded - before, appends.iter().flat_map(Program::times));
     assert!(requests <= calls.count() as u64 * 11 / 10, "{requests} requests");
 }

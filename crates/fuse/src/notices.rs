@@ -95,6 +95,10 @@ impl Mount {
 
     /// This must wait neither for the inode's leader, nor for a call here that may be waiting for it.
     async fn heed_change(self: &Arc<Self>, inode: InodeId, node: INodeNo, concerns: Flags) {
+        let is_resize = !concerns.contains(Flags::ATTRIBUTES) && !self.may_have_pages(node);
+        if is_resize && self.with_copy(node, NodeCopy::heed_if_closed) == Some(true) {
+            return;
+        }
         // The last page is filled up with zeroes, which a larger size would show.
         if concerns.contains(Flags::PAGES) {
             // Once a page is dropped, its next page-in would hold up a cut that has yet to reach it.

@@ -117,6 +117,10 @@ impl References {
         })
     }
 
+    pub(crate) fn has_sizes_since(&self, inode: InodeId, now: Instant) -> Option<u64> {
+        self.is_sure(inode, Flags::ATTRIBUTES | Flags::SIZE, now).then(|| self.all[&inode].has_sizes_since)
+    }
+
     /// Where to wait until a read can make this client sure, unless it can already.
     pub(crate) fn await_servers(&mut self, inode: InodeId, now: Instant) -> Option<oneshot::Receiver<()>> {
         let vouching = self.vouches.of(inode.set(), now);
@@ -270,7 +274,11 @@ impl References {
         seen: Option<u64>,
         now: Instant,
     ) {
-        if !self.wanted(inode).intersects(notice.change.concerns) {
+        let concerns = notice.change.concerns;
+        let stays = |it: &mut Reference| {
+            it.wanted().intersects(concerns) || notice.value.is_some() && it.outlasts(concerns)
+        };
+        if !self.all.get_mut(&inode).is_some_and(stays) {
             self.trim(sessions, [inode], |_| true);
         }
         let seen = seen.max(self.all.get(&inode).and_then(|reference| reference.seen));

@@ -116,7 +116,7 @@ pub const NOTICE_PATIENCE: Duration = millis(600);
 pub const HEEDING_MAX: Duration = millis(8250);
 /// How long a reference may rest on a lock or a read lease. Halfway through, the servers are told of it.
 pub const COVER_USED_FOR: Duration = millis(200);
-/// How long a reference keeps flags after their last use, unless a notice comes for them.
+/// How long a reference keeps flags after their last use, unless notices come for them.
 pub const UNUSED_FLAGS_MAX: Duration = secs(2);
 /// How often a mount that has a truncation's turn shows the others that it runs.
 pub const TURN_ANNOUNCED_EVERY: Duration = millis(150);

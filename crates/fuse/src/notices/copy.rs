@@ -68,6 +68,8 @@ pub(crate) struct NodeCopy {
     pub(super) opens: Opens,
     /// For a file's growth, or for the attributes of a directory or a special file.
     pub(super) reference: Option<Reference>,
+    /// This copy has had every size for as long as the client gives the same number.
+    pub(super) has_sizes_since: Option<u64>,
     /// How many notices the leader is waiting for.
     pub(super) heeding: u32,
     /// For how many of those, and for how many gaps, the cached pages have yet to be dropped. No raise may come before that.
@@ -124,6 +126,7 @@ impl NodeCopy {
             waiters: Vec::new(),
             opens: Opens::default(),
             reference: None,
+            has_sizes_since: None,
             heeding: 0,
             recalls: 0,
             lag: Lag::default(),
@@ -184,6 +187,15 @@ impl NodeCopy {
         if concerns.contains(Flags::SIZE) && attrs.kind == Kind::File {
             self.size.doubt_writers(self.goal());
         }
+    }
+
+    /// Ends a notice if nothing uses the kernel's size. The next `open` then raises that once.
+    pub(super) fn heed_if_closed(&mut self) -> bool {
+        let is_closed = self.opens.all == 0 && self.waiters.is_empty() && !self.size.is_cutting();
+        if is_closed {
+            (self.heeding, self.recalls) = (self.heeding.saturating_sub(1), self.recalls.saturating_sub(1));
+        }
+        is_closed
     }
 
     /// Takes the answer to a change of this machine's. Returns false if what it has learned meanwhile may be

@@ -60,12 +60,19 @@ impl Mount {
         inode: InodeId,
         node: INodeNo,
     ) -> sixfold_fs::Result<()> {
-        if self.is_in_touch(inode, node) {
+        // The reference may be older than the copy.
+        if self.is_in_touch(inode, node) && self.has_each_size(inode, node) != Some(false) {
             return Ok(());
         }
         let (began, read) = (Instant::now(), self.client.review(inode).await);
         Box::pin(self.take_review(inode, node, read.as_ref().ok(), began)).await?;
         read.map(drop)
+    }
+
+    /// Whether a node's copy has had each size that the client has, if that is sure of them.
+    pub(super) fn has_each_size(&self, inode: InodeId, node: INodeNo) -> Option<bool> {
+        let since = self.client.has_sizes_since(inode)?;
+        self.with_copy(node, |copy| copy.has_sizes_since == Some(since))
     }
 
     pub(super) fn is_in_touch(&self, inode: InodeId, node: INodeNo) -> bool {
@@ -96,8 +103,9 @@ impl Mount {
         if is_refused == Some(true) {
             self.read_second_time(inode, node).await?;
         }
-        let is_sure = self.is_sure(inode);
+        let (is_sure, since) = (self.is_sure(inode), self.client.has_sizes_since(inode));
         self.change_copy(node, |copy| {
+            copy.has_sizes_since = since;
             copy.lag.is_out_of_touch &= !is_sure || Some(began) < copy.lag.doubted_at
         });
         Ok(())

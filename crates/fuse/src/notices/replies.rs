@@ -158,9 +158,9 @@ impl Mount {
         let _locked =
             call.as_ref().is_some_and(Syscall::is_checked_under_lock).then(|| self.count_locked_call(node));
         let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);
-        let needs_only_permissions = inode.is_directory()
-            && !self.may_be_a_layer.load(Ordering::Relaxed)
-            && call.is_some_and(|call| call.shows_no_attrs());
+        let is_followed = open_mode.is_some() && self.has_each_size(inode, node) == Some(true);
+        let needs_only_permissions = !self.may_be_a_layer.load(Ordering::Relaxed)
+            && (is_followed || inode.is_directory() && call.is_some_and(|call| call.shows_no_attrs()));
         let began = Instant::now();
         let attrs = if needs_only_permissions {
             self.client.permissions(inode).await?
@@ -169,8 +169,11 @@ impl Mount {
         } else {
             self.client.stat(inode).await?
         };
-        let attrs = self.allow_for_stores(node, attrs).await?;
+        let mut attrs = self.allow_for_stores(node, attrs).await?;
         self.enter_copy(node, &attrs, began, needs_only_permissions);
+        if is_followed && needs_only_permissions {
+            attrs.size = self.with_copy(node, |copy| copy.goal()).unwrap_or(attrs.size);
+        }
         if inode.is_directory() && attrs.links > 0 {
             self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await?;
         }
@@ -179,7 +182,7 @@ impl Mount {
             self.pass_late_notice(inode, node, &attrs, began).await?;
             self.give_permissions(inode, node).await?;
         }
-        if attrs.kind == Kind::File {
+        if attrs.kind == Kind::File && !needs_only_permissions {
             self.give_size_for_stat(node, attrs.size, is_for_seek).await?;
         }
         Ok(self.discardable_reply(node, inode, &attrs, began))

@@ -12,12 +12,17 @@ pub(super) type Slots = u8;
 
 /// Reads that fail leave their records behind.
 const READINGS_MAX: usize = 8;
+/// A writer that has closed the file stays for so many new sizes. To come back would cost it two round trips, and as many
+/// messages if that makes the servers differ about a notice's audience.
+const UNUSED_NOTICES_MAX: u8 = 64;
 
 #[derive(Default)]
 pub(super) struct Reference {
     /// By flag.
     users: [u32; Flags::all().0.count_ones() as usize],
     pub(super) used_at: Instant,
+    /// Since a user last came or went.
+    unused_notices: u8,
     /// What the servers were last sent.
     pub(super) told: Flags,
     /// That of the message which last added to `told`.
@@ -26,6 +31,8 @@ pub(super) struct Reference {
     confirmed: Slots,
     /// For these flags, the user has read the inode and has heard of every change since.
     read: Flags,
+    /// The serial of the read since which that has been so for [`Flags::SIZE`].
+    pub(super) has_sizes_since: u64,
     /// The servers that have had those flags since before that read.
     unbroken: Slots,
     readings: Vec<Reading>,
@@ -76,6 +83,7 @@ impl Cover {
 
 impl Reference {
     pub(super) fn count_users(&mut self, flags: Flags, change: i32) {
+        self.unused_notices = 0;
         for flag in flags {
             let users = &mut self.users[flag.0.trailing_zeros() as usize];
             *users = users.checked_add_signed(change).expect("each user is removed once");
@@ -84,6 +92,14 @@ impl Reference {
 
     pub(super) fn wanted(&self) -> Flags {
         Flags(self.users.iter().rfold(0, |flags, &users| flags << 1 | u16::from(users > 0)))
+    }
+
+    /// Counts a change that concerns no user, and returns whether the flags should stay all the same.
+    pub(super) fn outlasts(&mut self, concerns: Flags) -> bool {
+        self.unused_notices = self.unused_notices.saturating_add(1);
+        self.told & (Flags::WRITES | Flags::PAGES) == Flags::WRITES
+            && !concerns.contains(Flags::ATTRIBUTES)
+            && self.unused_notices <= UNUSED_NOTICES_MAX
     }
 
     /// Gives what the servers are to be sent with this serial, if a flag that needs their answer is new.
@@ -174,6 +190,9 @@ impl Reference {
         let Some(at) = self.readings.iter().position(|reading| reading.serial == serial) else { return };
         let Reading { flags, slots, is_covered, .. } = self.readings[at];
         self.readings = self.readings.split_off(at + 1);
+        if !self.read.contains(Flags::SIZE) {
+            self.has_sizes_since = serial;
+        }
         self.read = flags;
         if !is_covered {
             self.unbroken = slots;

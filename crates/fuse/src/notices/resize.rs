@@ -154,6 +154,15 @@ impl Mount {
                 this.end_cut(node).await;
             }
         });
+        if matches!(step, Step::Raise(_)) && !self.may_have_pages(node) {
+            // Only a page can hold a raise up. The kernel may be slow to ask for one that it has locked.
+            let paging = pin!(self.until_copy(node, |copy| !copy.locked_pages.is_empty()));
+            let slow = pin!(self.client.sleep(FIT_MAX));
+            if let Either::Left((Ok(seen), _)) = select(&mut reported, select(paging, slow)).await {
+                self.change_copy(node, end_step(seen));
+                return;
+            }
+        }
         let mut pause = LOOK_AFTER;
         let seen = loop {
             if let Either::Left((seen, _)) = select(&mut reported, pin!(self.client.sleep(pause))).await {

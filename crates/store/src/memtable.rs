@@ -8,8 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use indexmap::IndexMap;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use sixfold_protocol::entry::Change;
+use sixfold_protocol::hash::KeyedHasher;
 use sixfold_protocol::item::{Key, deletes_users_item};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::{FRAGMENT, InodeId, Version};
@@ -32,7 +34,7 @@ pub(crate) struct Memtables {
 #[derive(Default)]
 pub(crate) struct Memtable {
     /// Every inode that has had a WAL record has a delta, even if the record changed no item or fragment.
-    deltas: BTreeMap<InodeId, Delta>,
+    deltas: IndexMap<InodeId, Delta, KeyedHasher>,
     dead: Dead,
     fragments_in_memory: u64,
     /// The fragments that went straight to the extent store.
@@ -135,14 +137,14 @@ impl Memtables {
         &mut self.active.dead
     }
 
-    /// Hands the active memtable to a checkpoint. Reads go on seeing it until [`take_frozen`](Self::take_frozen).
+    /// Hands the active memtable to a checkpoint. Reads go on seeing it until [`forget_frozen`](Self::forget_frozen).
     pub(crate) fn freeze(&mut self) -> Arc<Memtable> {
         assert!(self.frozen.is_none(), "checkpoints never overlap");
         self.frozen.insert(Arc::new(std::mem::take(&mut self.active))).clone()
     }
 
-    pub(crate) fn take_frozen(&mut self) -> Option<Arc<Memtable>> {
-        self.frozen.take()
+    pub(crate) fn forget_frozen(&mut self) {
+        self.frozen = None;
     }
 
     pub(crate) fn has_frozen(&self) -> bool {

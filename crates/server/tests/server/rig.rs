@@ -154,6 +154,8 @@ impl Rig {
                 Reply::Pong {
                     vouches_for: Duration::ZERO,
                     lacks_peers: false,
+                    progress: None,
+                    home_queue: None,
                     missed: Duration::ZERO,
                     lease,
                     clock: lease.from,

@@ -23,6 +23,7 @@ mod interruptions;
 mod lifetime;
 mod loop_devices;
 mod monitoring;
+mod mount_budgets;
 mod mount_options;
 mod packages;
 mod posix;

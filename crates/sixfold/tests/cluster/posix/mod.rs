@@ -99,7 +99,7 @@ fn errno<T: Debug>(result: io::Result<T>) -> Errno {
 }
 
 /// Runs `work` on `count` threads at once, giving each its number.
-fn together<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+pub(crate) fn together<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
     thread::scope(|scope| {
         let work = &work;
         let threads: Vec<_> = (0..count).map(|index| scope.spawn(move || work(index))).collect();

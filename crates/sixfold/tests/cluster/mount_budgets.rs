@@ -1,0 +1,103 @@
+//! What a mount spends on its own machine: requests from the kernel, hand-offs between threads, and the threads themselves.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
+use std::thread;
+
+use rustix::fs::{AtFlags, Mode, OFlags, openat, statat};
+use sixfold_protocol::SET_SIZE;
+use sixfold_protocol::timing::LEASE_AFTER;
+
+use crate::posix::together;
+use crate::support::{Cluster, Node, eventually};
+
+const FIRST_PORT: u16 = 27600;
+const SAMPLES: usize = 41;
+/// The threads to which a task hands what may wait for the mount.
+const HELPERS: [&str; 6] = ["call-reader", "proc-reader", "memory-reader", "notifier", "looker", "waker"];
+
+/// The name of each of mount 0's threads, and how often it has got a processor.
+fn threads(cluster: &Cluster) -> Vec<(String, u64)> {
+    let folder = format!("/proc/{}/task", cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero());
+    let describe = |thread: fs::DirEntry| {
+        let read = |file| fs::read_to_string(thread.path().join(file)).ok();
+        Some((read("comm")?.trim().into(), read("schedstat")?.split_whitespace().last()?.parse().ok()?))
+    };
+    fs::read_dir(folder).unwrap().flatten().filter_map(describe).collect()
+}
+
+fn hand_offs(cluster: &Cluster) -> u64 {
+    threads(cluster).into_iter().filter(|(name, _)| HELPERS.contains(&&**name)).map(|(_, runs)| runs).sum()
+}
+
+/// A program does not wait for the release of a file that it has closed, so the requests for closes are left out.
+fn requests(cluster: &Cluster) -> u64 {
+    let (mut scrape, mut page) =
+        (TcpStream::connect((cluster.host, FIRST_PORT + SET_SIZE as u16)).unwrap(), String::new());
+    scrape.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    scrape.read_to_string(&mut page).unwrap();
+    let is_count = |it: &&str| it.starts_with("sixfold_mount_call_seconds_count") && !it.contains("close");
+    page.lines().filter(is_count).map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+}
+
+/// The median requests and hand-offs of a `call` on mount 0. What `prepare` does is not counted.
+fn cost(cluster: &Cluster, prepare: impl Fn(usize), call: impl Fn()) -> [u64; 2] {
+    let totals = || [requests(cluster), hand_offs(cluster)];
+    let mut samples: [[u64; 2]; SAMPLES] = std::array::from_fn(|sample| {
+        prepare(sample);
+        let before = totals();
+        call();
+        let after = totals();
+        [0, 1].map(|index| after[index].saturating_sub(before[index]))
+    });
+    [0, 1].map(|index| {
+        samples.sort_by_key(|sample| sample[index]);
+        samples[SAMPLES / 2][index]
+    })
+}
+
+#[test]
+fn common_calls_keep_to_their_requests_and_change_no_thread() {
+    let cluster = &Cluster::up(&format!("--sets 1 --metrics-port {FIRST_PORT}"));
+    for dir in ["a/b", "busy"] {
+        fs::create_dir_all(cluster.path(1, dir)).unwrap();
+        fs::write(cluster.path(1, &format!("{dir}/file")), [1; 5000]).unwrap();
+    }
+    thread::sleep(2 * LEASE_AFTER);
+    let top = File::open(cluster.path(0, "")).unwrap();
+    let stat = |path| statat(&top, path, AtFlags::empty()).map(drop);
+    let open = |path, flags| File::from(openat(&top, path, flags, Mode::RWXU).unwrap());
+    let (quiet, file) = (|_| (), open("a/b/file", OFlags::RDONLY));
+    let read = |file: &File, offset| _ = file.read_at(&mut [0; 4096], offset).unwrap();
+
+    assert_eq!(cost(cluster, quiet, || stat("a/b/file").unwrap()), [7, 0], "a stat");
+    assert_eq!(cost(cluster, quiet, || _ = stat("a/b/none").unwrap_err()), [6, 0], "a missing name");
+    assert_eq!(cost(cluster, quiet, || read(&file, 0)), [1, 0], "a read");
+    assert_eq!(cost(cluster, quiet, || read(&file, 4096)), [1, 0], "a short read");
+    assert_eq!(cost(cluster, quiet, || read(&open("a/b/file", OFlags::RDONLY), 4096)), [9, 0], "a cat");
+
+    let log = open("log", OFlags::CREATE | OFlags::WRONLY | OFlags::APPEND);
+    assert_eq!(cost(cluster, quiet, || (&log).write_all(&[1; 300]).unwrap()), [1, 0], "a lone append");
+
+    let change_directory = |sample| fs::write(cluster.path(1, &format!("busy/{sample}")), "").unwrap();
+    assert_eq!(cost(cluster, change_directory, || stat("busy/file").unwrap()), [5, 0], "a busy directory");
+    let change_file = |sample| fs::write(cluster.path(1, "busy/0"), format!("{sample}")).unwrap();
+    assert_eq!(cost(cluster, change_file, || stat("busy/0").unwrap()), [5, 0], "a hot file");
+}
+
+#[test]
+fn a_mount_idles_with_a_dozen_threads_and_returns_to_that() {
+    let cluster = &Cluster::up("--sets 1");
+    let count = || threads(cluster).len();
+    eventually("the mount has a dozen threads", || count() <= 12);
+    together(16, |index| {
+        let name = index.to_string();
+        let there = File::create(cluster.path(1, &name)).unwrap();
+        let _here = File::options().read(true).write(true).open(cluster.path(0, &name)).unwrap();
+        (0..20).for_each(|round| there.set_len(round % 2 * 9000).unwrap());
+    });
+    assert!(count() > 12, "the burst has needed no thread");
+    eventually("the mount has a dozen threads again", || count() <= 12);
+}

@@ -13,6 +13,7 @@ use sixfold_model::notices::{self, Notices};
 use sixfold_model::pages::{self, Pages};
 use sixfold_model::queue::{self, Queue};
 use sixfold_model::read_leases::{self, ReadLeases};
+use sixfold_model::rounds::{self, Rounds};
 use sixfold_model::search::{Model, NO_DEADLOCK, Promise, search};
 use sixfold_protocol::message::Mode::{Exclusive, Shared};
 
@@ -255,6 +256,27 @@ fn every_rule_about_notices_is_needed() {
         CountWithoutReading,
     ] {
         breaks(Notices { flaw: Some(flaw) }, notices::COPY_IS_CURRENT);
+    }
+}
+
+#[test]
+fn notices_and_reads_that_pass_writes_stay_in_order_across_leaders() {
+    holds(Rounds { flaw: None });
+}
+
+#[test]
+fn every_rule_about_rounds_is_needed() {
+    use rounds::Flaw::*;
+    use rounds::{NO_FALSE_SIZE, NO_READ_GOES_BACK};
+    for (flaw, promise) in [
+        (NoticeBeforeFive, NO_FALSE_SIZE),
+        (ReadPassesNotice, NO_READ_GOES_BACK),
+        (ReadBehindRoundSeesAll, notices::COPY_IS_CURRENT),
+        (CommitBeyondRound, notices::COPY_IS_CURRENT),
+        (ReadBeforeRepeat, NO_READ_GOES_BACK),
+        (TakeLateNotice, notices::COPY_IS_CURRENT),
+    ] {
+        breaks(Rounds { flaw: Some(flaw) }, promise);
     }
 }
 

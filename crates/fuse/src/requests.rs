@@ -54,7 +54,7 @@ impl Filesystem for Requests {
     }
 
     fn statfs(&self, request: &Request, ino: INodeNo, reply: ReplyStatfs) {
-        self.on_inode("statfs", request, ino, reply, |_| self.mount.clone().space(request.pid()));
+        self.on_inode("statfs", request, ino, reply, |_| self.mount.clone().space());
     }
 
     // Names.

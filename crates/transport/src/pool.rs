@@ -1,11 +1,14 @@
 //! Threads for work that blocks, such as disk I/O.
 //!
 //! A job goes to an idle thread, or else to a new one. So a job never waits behind a stuck one, unless the pool has
-//! reached its limit of threads.
+//! reached its limit of threads. A thread that has long been idle ends.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+const IDLE_MAX: Duration = Duration::from_secs(10);
 
 /// Threads that do one kind of job, and are started as they are needed.
 pub struct Pool<J> {
@@ -23,6 +26,9 @@ struct Shared<J> {
 
 struct Queue<J> {
     jobs: VecDeque<J>,
+    threads: usize,
+    /// So many stay however idle they are.
+    threads_min: usize,
     idle_threads: usize,
     closed: bool,
 }
@@ -30,11 +36,22 @@ struct Queue<J> {
 impl<J: Send + 'static> Pool<J> {
     /// A pool whose threads are called `name`. The first starts now, so that jobs get done even if no other can start.
     pub fn new(name: &'static str, threads_max: usize, work: impl Fn(J) + Send + Sync + 'static) -> Self {
-        let queue = Mutex::new(Queue { jobs: VecDeque::new(), idle_threads: 0, closed: false });
-        let shared = Arc::new(Shared { queue, changed: Condvar::new(), work: Box::new(work) });
-        let mut pool = Self { name, threads: Vec::new(), threads_max, shared };
+        let mut pool = Self::on_demand(name, threads_max, work);
+        pool.shared.lock().threads_min = 1;
         pool.grow();
         pool
+    }
+
+    /// A pool that has no thread while it is idle. If none can start, a job waits for the next.
+    pub fn on_demand(
+        name: &'static str,
+        threads_max: usize,
+        work: impl Fn(J) + Send + Sync + 'static,
+    ) -> Self {
+        let queue =
+            Queue { jobs: VecDeque::new(), threads: 0, threads_min: 0, idle_threads: 0, closed: false };
+        let shared = Shared { queue: Mutex::new(queue), changed: Condvar::new(), work: Box::new(work) };
+        Self { name, threads: Vec::new(), threads_max, shared: Arc::new(shared) }
     }
 
     /// Hands a job over, without waiting for it.
@@ -51,11 +68,19 @@ impl<J: Send + 'static> Pool<J> {
     }
 
     fn grow(&mut self) {
-        if self.threads.len() < self.threads_max {
-            let shared = Arc::clone(&self.shared);
-            match thread::Builder::new().name(self.name.into()).spawn(move || shared.serve()) {
-                Ok(thread) => self.threads.push(thread),
-                Err(error) => tracing::error!(%error, pool = self.name, "cannot start another thread"),
+        let mut queue = self.shared.lock();
+        if queue.threads >= self.threads_max {
+            return;
+        }
+        queue.threads += 1;
+        drop(queue);
+        self.threads.retain(|thread| !thread.is_finished());
+        let shared = Arc::clone(&self.shared);
+        match thread::Builder::new().name(self.name.into()).spawn(move || shared.serve()) {
+            Ok(thread) => self.threads.push(thread),
+            Err(error) => {
+                self.shared.lock().threads -= 1;
+                tracing::error!(%error, pool = self.name, "cannot start another thread");
             }
         }
     }
@@ -84,16 +109,21 @@ impl<J> Shared<J> {
     fn next_job(&self) -> Option<J> {
         let mut queue = self.lock();
         queue.idle_threads += 1;
-        queue = self.changed.wait_while(queue, |queue| queue.jobs.is_empty() && !queue.closed).ok()?;
+        let is_idle = |queue: &mut Queue<J>| queue.jobs.is_empty() && !queue.closed;
+        queue = self.changed.wait_timeout_while(queue, IDLE_MAX, is_idle).ok()?.0;
+        if queue.threads <= queue.threads_min {
+            queue = self.changed.wait_while(queue, is_idle).ok()?;
+        }
+        let job = queue.jobs.pop_front();
         queue.idle_threads -= 1;
-        queue.jobs.pop_front()
+        queue.threads -= usize::from(job.is_none());
+        job
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc::{Receiver, Sender, channel};
-    use std::time::Duration;
 
     use super::*;
 

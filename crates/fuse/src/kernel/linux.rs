@@ -15,16 +15,13 @@ use sixfold_protocol::{InodeId, Instant};
 use super::door::Door;
 use super::refresher::Refresher;
 use super::supplier::Supplier;
-use super::waiters::{Waiters, own_thread};
+use super::waiters::{Waiters, Waker, own_thread};
 use super::{Goal, Kernel, KernelCopy, Lane, notifications};
 use crate::fd_keeper::{Orders, Watch};
 use crate::mount_point::{Device, MountPoint, is_connected};
 
 /// For each kind of [`Wait`]. Sweeps limit their own drops.
 const NOTIFIERS_MAX: [usize; 3] = [512, usize::MAX, 512];
-/// For each [`Lane`]. Every write whose buffer is slow to fault in keeps a reader of memory.
-const PROC_READERS: [(&str, usize); 4] =
-    [("call-reader", 16), ("proc-reader", 16), ("memory-reader", 512), ("searcher", 16)];
 
 /// What a notification may wait for. Each can be behind a call that waits for its servers, and must not use up the others' threads.
 #[derive(Clone, Copy)]
@@ -60,9 +57,10 @@ impl Linux {
     ) -> Self {
         let channel = notifications::open_again(&channel).unwrap_or(channel);
         let door = Arc::new(Door::new(mount_point, top, channel.as_raw_fd()));
+        let waker = Waker::new(connection.clone());
         let notifiers =
-            |most| Waiters::new("notifier", most, &[door.channel, orders.descriptor()], connection.clone());
-        let readers = |(name, most)| Waiters::new(name, most, &[], connection.clone());
+            |most| Waiters::new("notifier", most, &[door.channel, orders.descriptor()], waker.clone());
+        let readers = |name, most| Waiters::new(name, most, &[], waker.clone());
         Self {
             path: mount_point.path.clone(),
             device: mount_point.device,
@@ -70,10 +68,16 @@ impl Linux {
             channel,
             watch,
             refresher: Refresher::new(door.clone(), connection.clone()),
-            supplier: Supplier::new(door.clone(), orders.clone(), connection.clone()),
+            supplier: Supplier::new(door.clone(), orders.clone(), waker.clone()),
             door,
             orders,
-            proc_readers: PROC_READERS.map(readers),
+            proc_readers: [
+                Waiters::killable("call-reader", 16, waker.clone()),
+                readers("proc-reader", 16),
+                // Every write whose buffer is slow to fault in keeps one.
+                readers("memory-reader", 512),
+                readers("searcher", 16),
+            ],
         }
     }
 

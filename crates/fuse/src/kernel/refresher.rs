@@ -111,7 +111,7 @@ impl Refresher {
             // A task that is woken from outside the client would not be run.
             connection.spawn(async move { _ = job.done.send(taken.ok()) });
         };
-        Self { pools: POOLS.map(|(name, most)| Mutex::new(Pool::new(name, most, work.clone()))) }
+        Self { pools: POOLS.map(|(name, most)| Mutex::new(Pool::on_demand(name, most, work.clone()))) }
     }
 
     pub(super) async fn refresh(

@@ -11,11 +11,10 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use rustix::process::{Resource, getrlimit};
-use sixfold_cluster::Connection;
 use sixfold_protocol::hash::HashMap;
 
 use super::door::{Door, open_node};
-use super::waiters::Waiters;
+use super::waiters::{Waiters, Waker};
 use crate::fd_keeper::Orders;
 
 pub(super) struct Supplier {
@@ -45,8 +44,8 @@ struct Way {
 thread_local!(static WAY: RefCell<Option<Way>> = const { RefCell::new(None) });
 
 impl Supplier {
-    pub(super) fn new(door: Arc<Door>, orders: Arc<Orders>, connection: Connection) -> Self {
-        let thread = Waiters::new("supplier", 1, &[door.channel, orders.descriptor()], connection);
+    pub(super) fn new(door: Arc<Door>, orders: Arc<Orders>, waker: Arc<Waker>) -> Self {
+        let thread = Waiters::single("supplier", &[door.channel, orders.descriptor()], waker);
         Self { thread, shared: Arc::new(Shared { door, orders, wanted: Mutex::default() }) }
     }
 

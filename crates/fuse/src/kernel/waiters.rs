@@ -23,22 +23,41 @@ type Job = Box<dyn FnOnce() + Send>;
 
 pub(super) struct Waiters {
     pool: Mutex<Pool<Job>>,
-    /// Wakes the tasks. That may run them, which takes the process's sockets.
-    waker: Arc<Mutex<Pool<Job>>>,
+    waker: Arc<Waker>,
+    /// Those of the process's descriptors that the threads have besides the standard ones, unless they have all.
+    kept: Option<Arc<[RawFd]>>,
+}
+
+/// Wakes the tasks for the threads that have no sockets, since that may run the tasks.
+pub(super) struct Waker {
+    thread: Mutex<Pool<Job>>,
     connection: Connection,
-    kept: Arc<[RawFd]>,
+}
+
+impl Waker {
+    pub(super) fn new(connection: Connection) -> Arc<Self> {
+        Arc::new(Self { thread: Mutex::new(Pool::new("waker", 1, run)), connection })
+    }
+}
+
+fn run(job: Job) {
+    job();
 }
 
 impl Waiters {
-    /// Of the process's descriptors, the threads have only `kept` and the standard ones.
-    pub(super) fn new(
-        name: &'static str,
-        threads_max: usize,
-        kept: &[RawFd],
-        connection: Connection,
-    ) -> Self {
-        let pool = |name, threads_max| Mutex::new(Pool::new(name, threads_max, |job: Job| job()));
-        Self { pool: pool(name, threads_max), waker: pool("waker", 1).into(), connection, kept: kept.into() }
+    /// No thread runs while there is no work.
+    pub(super) fn new(name: &'static str, threads_max: usize, kept: &[RawFd], waker: Arc<Waker>) -> Self {
+        Self { pool: Mutex::new(Pool::on_demand(name, threads_max, run)), waker, kept: Some(kept.into()) }
+    }
+
+    /// One thread, which stays.
+    pub(super) fn single(name: &'static str, kept: &[RawFd], waker: Arc<Waker>) -> Self {
+        Self { pool: Mutex::new(Pool::new(name, 1, run)), waker, kept: Some(kept.into()) }
+    }
+
+    /// For waits that end when the mount is killed. These threads keep all descriptors, and go on with the task themselves.
+    pub(super) fn killable(name: &'static str, threads_max: usize, waker: Arc<Waker>) -> Self {
+        Self { pool: Mutex::new(Pool::new(name, threads_max, run)), waker, kept: None }
     }
 
     /// Runs `work`, unless the future is dropped before its turn.
@@ -47,11 +66,12 @@ impl Waiters {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let (report, reported) = oneshot::channel();
-        let (waker, connection) = (self.waker.clone(), self.connection.clone());
+        let (waker, has_sockets) = (self.waker.clone(), self.kept.is_none());
         self.submit(move || {
-            let result = (!report.is_canceled()).then(work);
+            let (result, connection) = ((!report.is_canceled()).then(work), waker.connection.clone());
             // A task that is woken from outside the client would not be run.
-            waker.lock().submit(Box::new(move || connection.spawn(async move { _ = report.send(result) })));
+            let wake = move || connection.spawn(async move { _ = report.send(result) });
+            if has_sockets { wake() } else { waker.thread.lock().submit(Box::new(wake)) }
         });
         reported.await.ok()?
     }
@@ -60,7 +80,7 @@ impl Waiters {
         let kept = self.kept.clone();
         self.pool.lock().submit(Box::new(move || {
             thread_local!(static HAS_DESCRIPTORS: Cell<bool> = const { Cell::new(true) });
-            if HAS_DESCRIPTORS.replace(false) {
+            if let Some(kept) = kept.filter(|_| HAS_DESCRIPTORS.replace(false)) {
                 // Where this fails, a mount that is killed depends on its fd keeper.
                 _ = give_up_descriptors(&kept);
             }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use sixfold_fs::{Client, Config, Locking};
+use sixfold_fs::{Client, Config, Leftover, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{InodeId, LogError, ServerId};
 use sixfold_transport::{SystemClock, random};
@@ -112,8 +112,11 @@ impl Connection {
     /// Tasks run one at a time, so a task must neither block nor use the `Connection`. To start another
     /// task, it calls [`Client::spawn`].
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let has_large_write = self.client.start(task);
-        if has_large_write { self.runtime.wake() } else { self.runtime.with_or_leave(|_| ()) }
+        match self.client.start(task) {
+            Leftover::Nothing => {}
+            Leftover::Work => self.runtime.with_or_leave(|_| ()),
+            Leftover::LargeWrite => self.runtime.wake(),
+        }
     }
 
     /// Runs a task, and waits for its result.

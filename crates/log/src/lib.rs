@@ -44,7 +44,7 @@ mod stats;
 mod tasks;
 
 pub use admission::Admission;
-pub use client::Leader;
+pub use client::{Leader, Leftover};
 pub use config::{Config, Locking};
 pub use hard_wait::HardWait;
 pub use held_locks::HeldLocks;

@@ -44,6 +44,10 @@ impl Tasks {
         }
     }
 
+    pub(crate) fn is_woken(&self) -> bool {
+        self.woken.0.load(Ordering::Acquire)
+    }
+
     /// Polls until every task is waiting. Returns whether any had something to do.
     pub(crate) fn run(&self) -> bool {
         let mut ran = false;

@@ -271,6 +271,10 @@ impl Sessions {
         self.ping(server, now);
     }
 
+    pub(crate) fn has_outgoing(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
     pub(super) fn act(&mut self, action: Action) {
         self.outbox.push(Outgoing::Ready(action));
     }

@@ -23,8 +23,8 @@ const LOAD_CHECK_EVERY: Duration = Duration::from_millis(2);
 pub(crate) struct BusyPoll {
     device: OwnedFd,
     load: Load,
-    /// Answers since a poll last caught a request.
-    misses: u64,
+    /// Answers since a poll last caught a request: of those that may end their call, and of those that cannot.
+    misses: [u64; 2],
 }
 
 /// How a wait for the next request has ended.
@@ -44,15 +44,18 @@ impl BusyPoll {
         Self {
             device,
             load: Load { file: File::open("/proc/loadavg").ok(), cores, checked: None },
-            misses: 0,
+            misses: [0; 2],
         }
     }
 
     /// Returns once the kernel has another request, or when it is time to sleep.
-    pub(crate) fn wait_for_request(&mut self) -> Polled {
+    ///
+    /// Only some programs follow one call with another at once. So polls back off apart after an answer that `is_mid_call`.
+    pub(crate) fn wait_for_request(&mut self, is_mid_call: bool) -> Polled {
+        let kind = usize::from(is_mid_call);
         // Every burst of requests ends with a poll that finds nothing, so polling backs off by degrees.
-        if !self.misses.is_multiple_of(RETRY_EVERY) && !self.misses.is_power_of_two() {
-            self.misses += 1;
+        if !self.misses[kind].is_multiple_of(RETRY_EVERY) && !self.misses[kind].is_power_of_two() {
+            self.misses[kind] += 1;
             return Polled::Skipped;
         }
         let began = Instant::now();
@@ -65,11 +68,11 @@ impl BusyPoll {
         }
         while began.elapsed() < BUSY_POLL_MAX {
             if self.has_request() {
-                self.misses = 0;
+                self.misses[kind] = 0;
                 return Polled::Request;
             }
         }
-        self.misses += 1;
+        self.misses[kind] += 1;
         Polled::Nothing
     }
 
@@ -121,12 +124,12 @@ mod tests {
         writeln!(file, "90.20 90.18 90.12 {runnable}/800 11206").unwrap();
         let (device, kernel) = io::pipe().unwrap();
         let load = Load { file: Some(file), cores, checked: None };
-        (BusyPoll { device: device.into(), load, misses: 0 }, kernel)
+        (BusyPoll { device: device.into(), load, misses: [0; 2] }, kernel)
     }
 
     #[test]
     fn the_reader_polls_only_if_it_and_its_caller_take_nobodys_core() {
-        let polls = |runnable, cores| machine(runnable, cores).0.wait_for_request() == Polled::Nothing;
+        let polls = |runnable, cores| machine(runnable, cores).0.wait_for_request(false) == Polled::Nothing;
         assert!(polls(2, 2) && polls(32, 32));
         assert!(!polls(3, 2) && !polls(33, 32) && !polls(1, 1));
     }
@@ -135,16 +138,23 @@ mod tests {
     fn polls_that_find_nothing_become_rare_and_never_cease() {
         let (mut reader, _kernel) = machine(2, 8);
         let mut polls =
-            |answers| (0..answers).filter(|_| reader.wait_for_request() == Polled::Nothing).count();
+            |answers| (0..answers).filter(|_| reader.wait_for_request(false) == Polled::Nothing).count();
         assert_eq!([polls(RETRY_EVERY), polls(4 * RETRY_EVERY)], [9, 4]);
     }
 
     #[test]
     fn a_request_that_was_there_before_the_poll_does_not_undo_the_backoff() {
         let (mut reader, mut kernel) = machine(2, 8);
-        reader.misses = RETRY_EVERY;
+        reader.misses[0] = RETRY_EVERY;
         kernel.write_all(b"x").unwrap();
-        assert_eq!((reader.wait_for_request(), reader.misses), (Polled::Request, RETRY_EVERY));
+        assert_eq!((reader.wait_for_request(false), reader.misses[0]), (Polled::Request, RETRY_EVERY));
+    }
+
+    #[test]
+    fn polls_within_a_call_go_on_while_those_after_a_call_find_nothing() {
+        let (mut reader, _kernel) = machine(2, 8);
+        (0..5).for_each(|_| _ = reader.wait_for_request(false));
+        assert_eq!([false, true].map(|it| reader.wait_for_request(it)), [Polled::Skipped, Polled::Nothing]);
     }
 
     #[test]

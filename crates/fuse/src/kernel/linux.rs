@@ -20,9 +20,6 @@ use super::{Goal, Kernel, KernelCopy, Lane, notifications};
 use crate::fd_keeper::{Orders, Watch};
 use crate::mount_point::{Device, MountPoint, is_connected};
 
-/// For each kind of [`Wait`]. Sweeps limit their own drops.
-const NOTIFIERS_MAX: [usize; 3] = [512, usize::MAX, 512];
-
 /// What a notification may wait for. Each can be behind a call that waits for its servers, and must not use up the others' threads.
 #[derive(Clone, Copy)]
 enum Wait {
@@ -36,6 +33,7 @@ pub(crate) struct Linux {
     device: Device,
     /// A notification keeps its descriptor open, so this is one from which no request is read.
     channel: OwnedFd,
+    /// By kind of wait.
     notifiers: [Waiters; 3],
     door: Arc<Door>,
     refresher: Refresher,
@@ -58,13 +56,17 @@ impl Linux {
         let channel = notifications::open_again(&channel).unwrap_or(channel);
         let door = Arc::new(Door::new(mount_point, top, channel.as_raw_fd()));
         let waker = Waker::new(connection.clone());
-        let notifiers =
-            |most| Waiters::new("notifier", most, &[door.channel, orders.descriptor()], waker.clone());
+        let kept = &[door.channel, orders.descriptor()];
         let readers = |name, most| Waiters::new(name, most, &[], waker.clone());
         Self {
             path: mount_point.path.clone(),
             device: mount_point.device,
-            notifiers: NOTIFIERS_MAX.map(notifiers),
+            notifiers: [
+                Waiters::standing("notifier", 512, kept, waker.clone()),
+                // Sweeps limit their own drops.
+                Waiters::new("notifier", usize::MAX, kept, waker.clone()),
+                Waiters::new("notifier", 512, kept, waker.clone()),
+            ],
             channel,
             watch,
             refresher: Refresher::new(door.clone(), connection.clone()),

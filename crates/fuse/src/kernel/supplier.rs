@@ -45,7 +45,7 @@ thread_local!(static WAY: RefCell<Option<Way>> = const { RefCell::new(None) });
 
 impl Supplier {
     pub(super) fn new(door: Arc<Door>, orders: Arc<Orders>, waker: Arc<Waker>) -> Self {
-        let thread = Waiters::single("supplier", &[door.channel, orders.descriptor()], waker);
+        let thread = Waiters::standing("supplier", 1, &[door.channel, orders.descriptor()], waker);
         Self { thread, shared: Arc::new(Shared { door, orders, wanted: Mutex::default() }) }
     }
 

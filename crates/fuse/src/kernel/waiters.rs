@@ -50,9 +50,14 @@ impl Waiters {
         Self { pool: Mutex::new(Pool::on_demand(name, threads_max, run)), waker, kept: Some(kept.into()) }
     }
 
-    /// One thread, which stays.
-    pub(super) fn single(name: &'static str, kept: &[RawFd], waker: Arc<Waker>) -> Self {
-        Self { pool: Mutex::new(Pool::new(name, 1, run)), waker, kept: Some(kept.into()) }
+    /// One thread stays, so that the work goes on when the machine has none to give.
+    pub(super) fn standing(
+        name: &'static str,
+        threads_max: usize,
+        kept: &[RawFd],
+        waker: Arc<Waker>,
+    ) -> Self {
+        Self { pool: Mutex::new(Pool::new(name, threads_max, run)), waker, kept: Some(kept.into()) }
     }
 
     /// For waits that end when the mount is killed. These threads keep all descriptors, and go on with the task themselves.

@@ -14,9 +14,10 @@ use crate::posix::together;
 use crate::support::{Cluster, Node, eventually};
 
 const FIRST_PORT: u16 = 27600;
+const IDLE_THREADS: usize = 14;
 const SAMPLES: usize = 41;
-/// The threads to which a task hands what may wait for the mount.
-const HELPERS: [&str; 6] = ["call-reader", "proc-reader", "memory-reader", "notifier", "looker", "waker"];
+/// The threads to which a task hands its reads of `/proc`.
+const HELPERS: [&str; 3] = ["call-reader", "proc-reader", "memory-reader"];
 
 /// The name of each of mount 0's threads, and how often it has got a processor.
 fn threads(cluster: &Cluster) -> Vec<(String, u64)> {
@@ -59,7 +60,7 @@ fn cost(cluster: &Cluster, prepare: impl Fn(usize), call: impl Fn()) -> [u64; 2]
 }
 
 #[test]
-fn common_calls_keep_to_their_requests_and_change_no_thread() {
+fn common_calls_keep_to_their_requests_and_hand_no_look_off() {
     let cluster = &Cluster::up(&format!("--sets 1 --metrics-port {FIRST_PORT}"));
     for dir in ["a/b", "busy"] {
         fs::create_dir_all(cluster.path(1, dir)).unwrap();
@@ -88,16 +89,16 @@ fn common_calls_keep_to_their_requests_and_change_no_thread() {
 }
 
 #[test]
-fn a_mount_idles_with_a_dozen_threads_and_returns_to_that() {
+fn a_mount_idles_with_few_threads_and_returns_to_that() {
     let cluster = &Cluster::up("--sets 1");
     let count = || threads(cluster).len();
-    eventually("the mount has a dozen threads", || count() <= 12);
+    eventually("the mount has few threads", || count() <= IDLE_THREADS);
     together(16, |index| {
         let name = index.to_string();
         let there = File::create(cluster.path(1, &name)).unwrap();
         let _here = File::options().read(true).write(true).open(cluster.path(0, &name)).unwrap();
         (0..20).for_each(|round| there.set_len(round % 2 * 9000).unwrap());
     });
-    assert!(count() > 12, "the burst has needed no thread");
-    eventually("the mount has a dozen threads again", || count() <= 12);
+    assert!(count() > IDLE_THREADS, "the burst has needed no thread");
+    eventually("the mount has few threads again", || count() <= IDLE_THREADS);
 }

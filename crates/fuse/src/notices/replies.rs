@@ -149,8 +149,10 @@ impl Mount {
         let is_changing = !is_for_seek && self.client.is_changing(inode);
         let glance = if is_changing { Glance::at(thread) } else { Glance::default() };
         let _locked = glance.has_lock.then(|| self.count_locked_call(node));
-        let will_read = glance.opens && !inode.is_directory() && is_opening_to_read(thread, &self.proc).await;
-        let needs_only_permissions = inode.is_directory() && glance.checks;
+        let opens_file = glance.opens && !inode.is_directory();
+        let is_followed = opens_file && glance.checks && self.has_each_size(inode, node) == Some(true);
+        let will_read = opens_file && !is_followed && is_opening_to_read(thread, &self.proc).await;
+        let needs_only_permissions = is_followed || inode.is_directory() && glance.checks;
         let began = Instant::now();
         let attrs = if needs_only_permissions {
             self.client.permissions(inode).await?
@@ -159,8 +161,11 @@ impl Mount {
         } else {
             self.client.stat(inode).await?
         };
-        let attrs = self.allow_for_stores(node, attrs).await?;
+        let mut attrs = self.allow_for_stores(node, attrs).await?;
         self.enter_copy(node, &attrs, began, needs_only_permissions);
+        if is_followed && needs_only_permissions {
+            attrs.size = self.with_copy(node, |copy| copy.goal()).unwrap_or(attrs.size);
+        }
         if inode.is_directory() && attrs.links > 0 {
             self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await?;
         }
@@ -169,7 +174,7 @@ impl Mount {
             self.pass_late_notice(inode, node, &attrs, began).await?;
             self.give_permissions(inode, node).await?;
         }
-        if attrs.kind == Kind::File {
+        if attrs.kind == Kind::File && !needs_only_permissions {
             self.give_size_for_stat(node, attrs.size, is_for_seek).await?;
         }
         Ok(self.discardable_reply(node, inode, &attrs, began))

@@ -3,6 +3,8 @@
 //! Every write goes through the cache. Fetched data only fills gaps, so a fetch that was sent before a write and
 //! answered after it cannot undo the write.
 
+mod overwritten;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -14,6 +16,7 @@ use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::runs::{Stripes, stripes_of};
 use sixfold_protocol::{InodeId, STRIPE, Version, unless_planted};
 
+pub(crate) use self::overwritten::Overwritten;
 use crate::StateMachine;
 
 /// What an item costs in memory besides its key and value.

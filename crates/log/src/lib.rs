@@ -31,7 +31,6 @@ mod lessor;
 mod notices;
 mod object;
 mod outgoing;
-mod overwritten;
 mod per_op;
 mod permit;
 mod queries;

@@ -21,9 +21,8 @@ use sixfold_protocol::{
     WallTime, wire,
 };
 
-use crate::cache::Cache;
+use crate::cache::{Cache, Overwritten};
 use crate::company::Company;
-use crate::overwritten::Overwritten;
 use crate::session::{Growth, Sessions};
 use crate::{StateMachine, Stop};
 

@@ -10,11 +10,10 @@ use sixfold_protocol::{InodeId, Instant, TermId, Version, unless_planted};
 
 use super::Results;
 use super::queue::Queue;
-use crate::cache::Cache;
+use crate::cache::{Cache, Overwritten};
 use crate::call::{Call, Caller};
 use crate::company::Company;
 use crate::context::Context;
-use crate::overwritten::Overwritten;
 use crate::reply_cache::{OpenReplies, Tried, run_once};
 use crate::{Object, StateMachine};
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use sixfold_protocol::STRIPE;
 use sixfold_protocol::runs::stripes_of;
 
-use crate::cache::Cache;
+use super::Cache;
 use crate::{COPY_BYTES, StateMachine};
 
 /// A read waits for a larger change, and spares its writer the copy.

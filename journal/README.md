@@ -49,6 +49,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [holes](decisions/holes.md) | Finding holes | current |
 | [homes](decisions/homes.md) | Homes | current |
 | [hostile-peers](decisions/hostile-peers.md) | One message that killed six servers | current |
+| [hot-files](decisions/hot-files.md) | Hot files: reads pass writes, and notices still follow the commit | current |
 | [ids-and-tickets](decisions/ids-and-tickets.md) | Request ids and lock queues without a wall clock | current |
 | [index-library](decisions/index-library.md) | The index stays on its library, at a pinned release | current |
 | [inode-numbers](decisions/inode-numbers.md) | Inode numbers without a clock | current |

@@ -50,7 +50,7 @@ In `peak`, reads of the library had the same times as the hot writes with which 
 | Idea | Result |
 |---|---|
 | The notice leaves beside the commit | 3,202; 3,159; 3,256 appends a second, or 0.45 of the floor, with a p50 of 10.2 ms for 13.7. Turned down: see below |
-| Entries that only wait for a notice leave the window of four | 2,267; 2,465; 2,329 a second, and a third more time on the servers. We expected a gain of 15% |
+| Entries that only wait for a notice leave the window of four | 2,267; 2,465; 2,329 a second, and 16 to 60% more time on the servers. We expected a gain of 15% |
 | The home tells holders itself, and the relay goes | Not built. The home already uses only its own server, in memory. The other five are needed for a holder that cannot reach that one, and by a mount that leads |
 | The mount raises a write-only file's size without another thread | It [hung the mount](../bugs/mount/prefetch-of-a-write-only-file.md) before. A prefetch needs no right to read |
 

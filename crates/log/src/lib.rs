@@ -31,6 +31,7 @@ mod lessor;
 mod notices;
 mod object;
 mod outgoing;
+mod overwritten;
 mod per_op;
 mod permit;
 mod queries;
@@ -45,7 +46,7 @@ mod stats;
 mod tasks;
 
 pub use admission::Admission;
-pub use client::Leader;
+pub use client::{Leader, Leftover};
 pub use config::{Config, Locking};
 pub use errand::Errand;
 pub use hard_wait::HardWait;

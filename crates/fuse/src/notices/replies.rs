@@ -7,7 +7,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo};
@@ -26,14 +25,14 @@ use crate::caller::Requester;
 use crate::failure::{Failure, Result};
 use crate::kernel::Goal;
 use crate::mount::Mount;
-use crate::quirks::Syscall;
+use crate::quirks::{Glance, is_opening_to_read};
 
 impl Mount {
     /// Whether the reply to a `LOOKUP` needs only current permissions, which are leased even while an inode keeps
     /// changing. The kernel asks again before it shows attributes to a program, or opens a file.
-    pub(crate) async fn permissions_suffice(&self, inode: InodeId, thread: u32) -> bool {
-        inode.is_directory()
-            || self.call_if_changing(inode, thread).await.is_some_and(|it| !it.uses_link_count())
+    pub(crate) fn permissions_suffice(&self, inode: InodeId, thread: u32) -> bool {
+        let needs_no_links = |glance: Glance| glance.opens || glance.examines;
+        inode.is_directory() || self.client.is_changing(inode) && needs_no_links(Glance::at(thread))
     }
 
     /// The reply to a `LOOKUP` that arrived at `began`. `known` is the directory that the kernel had under the name.
@@ -78,13 +77,6 @@ impl Mount {
         let attr =
             self.binding_reply(node, inode, attrs, thread).await.inspect_err(|_| self.forget(node, 1))?;
         Ok(FileAttr { ino: node, ..attr })
-    }
-
-    /// Must come before the reply to a `STATFS`, which overlayfs sends to each of its layers when it is mounted.
-    pub(crate) async fn note_statfs(&self, thread: u32) {
-        if Syscall::of(thread, &self.proc).await.is_none_or(|call| call.mounts()) {
-            self.may_be_a_layer.store(true, Ordering::Relaxed);
-        }
     }
 
     /// The reply to a `GETATTR`. One that `is_for_seek` names an open file, and `lseek` then uses the kernel's size.
@@ -154,23 +146,26 @@ impl Mount {
         is_for_seek: bool,
     ) -> Result<FileAttr> {
         // Of an inode that others keep changing, the mount asks only for what the call uses.
-        let call = if is_for_seek { None } else { self.call_if_changing(inode, thread).await };
-        let _locked =
-            call.as_ref().is_some_and(Syscall::is_checked_under_lock).then(|| self.count_locked_call(node));
-        let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);
-        let needs_only_permissions = inode.is_directory()
-            && !self.may_be_a_layer.load(Ordering::Relaxed)
-            && call.is_some_and(|call| call.shows_no_attrs());
+        let is_changing = !is_for_seek && self.client.is_changing(inode);
+        let glance = if is_changing { Glance::at(thread) } else { Glance::default() };
+        let _locked = glance.has_lock.then(|| self.count_locked_call(node));
+        let opens_file = glance.opens && !inode.is_directory();
+        let is_followed = opens_file && glance.checks && self.has_each_size(inode, node) == Some(true);
+        let will_read = opens_file && !is_followed && is_opening_to_read(thread, &self.proc).await;
+        let needs_only_permissions = is_followed || inode.is_directory() && glance.checks;
         let began = Instant::now();
         let attrs = if needs_only_permissions {
             self.client.permissions(inode).await?
-        } else if open_mode == Some(libc::O_RDONLY) {
+        } else if will_read {
             self.client.apply(inode, StatToRead).await?
         } else {
             self.client.stat(inode).await?
         };
-        let attrs = self.allow_for_stores(node, attrs).await?;
+        let mut attrs = self.allow_for_stores(node, attrs).await?;
         self.enter_copy(node, &attrs, began, needs_only_permissions);
+        if is_followed && needs_only_permissions {
+            attrs.size = self.with_copy(node, |copy| copy.goal()).unwrap_or(attrs.size);
+        }
         if inode.is_directory() && attrs.links > 0 {
             self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await?;
         }
@@ -179,7 +174,7 @@ impl Mount {
             self.pass_late_notice(inode, node, &attrs, began).await?;
             self.give_permissions(inode, node).await?;
         }
-        if attrs.kind == Kind::File {
+        if attrs.kind == Kind::File && !needs_only_permissions {
             self.give_size_for_stat(node, attrs.size, is_for_seek).await?;
         }
         Ok(self.discardable_reply(node, inode, &attrs, began))

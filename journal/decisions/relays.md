@@ -40,8 +40,8 @@ The aim was at most four requests between homes, and 3 and 5 entries, for the la
 Both were found by reading, and neither has been shown to happen.
 
 - **A home could raise a reverted set's receipts before that set's audit,** because servers' clients were let in at once. Another set now treats a home like a mount. This has no test of its own.
-- **A home that is reverted with its memory draws its old ids again,** and another directory could answer a new vote from its reply cache. So ids skip the length of any stop of the clock.
-  A test reverts a home under renames. We have not shown that it fails without the skip.
+- **A home that is reverted with its memory draws its old ids again,** and another directory could answer a new vote from its reply cache. So ids skip the length of any stop of the clock, or pause of a home.
+  A test reverts a home under renames. We have not shown that it fails without the skip, but it found [another bug](../bugs/names/reverted-home-reuses-vote-slots.md).
 
 ## The reply cache
 

@@ -14,6 +14,7 @@ const SKIPS_END: u64 = u64::MAX / LANES as u64 / 2;
 pub(crate) struct Ids {
     client: ClientId,
     serial: u64,
+    pub(crate) skips: u64,
     /// One bit for each [lane](sixfold_protocol::ledger) that a write is using.
     lanes: [u64; LANES as usize / 64],
     /// Writes that were in doubt, each with a receipt that it may have left.
@@ -22,7 +23,7 @@ pub(crate) struct Ids {
 
 impl Ids {
     pub(crate) fn new(client: ClientId) -> Self {
-        Self { client, serial: 0, lanes: Default::default(), retired: VecDeque::new() }
+        Self { client, serial: 0, skips: 0, lanes: Default::default(), retired: VecDeque::new() }
     }
 
     /// An id above every one before it.
@@ -63,9 +64,10 @@ impl Ids {
         receipts.contains(&write).then_some(receipts)
     }
 
-    /// Passes over all the ids that a stop of the clock had time for. The machine may have been reverted, and have used them.
-    pub(crate) fn skip(&mut self, stop: Duration) {
-        self.serial = self.serial.max(self.serial.saturating_add(stop.as_micros() as u64).min(SKIPS_END));
+    /// Passes over all the ids that a gap in the client's life had time for. Its machine may have been reverted, and have used them.
+    pub(crate) fn skip(&mut self, gap: Duration) {
+        self.skips += u64::from(!gap.is_zero());
+        self.serial = self.serial.max(self.serial.saturating_add(gap.as_micros() as u64).min(SKIPS_END));
     }
 
     /// A number above every one before it.

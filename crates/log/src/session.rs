@@ -313,10 +313,12 @@ impl Sessions {
         }
     }
 
-    /// Call this whenever the client has read the clock.
-    pub(crate) fn note_running(&mut self, now: Instant) {
-        let was_paused = now - self.running.end >= CLIENT_PAUSE_MIN;
-        self.running = if was_paused { now } else { self.running.start }..now;
+    /// Call this whenever the client has read the clock. Returns the length of any pause that this ends.
+    pub(crate) fn note_running(&mut self, now: Instant) -> Option<Duration> {
+        let pause = Some(now - self.running.end).filter(|gap| *gap >= CLIENT_PAUSE_MIN);
+        let has_run = self.running.end > Instant(0);
+        self.running = if pause.is_some() { now } else { self.running.start }..now;
+        pause.filter(|_| has_run)
     }
 
     /// When the last pause of this client ended.

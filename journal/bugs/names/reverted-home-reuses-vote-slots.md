@@ -9,10 +9,10 @@ met those took the change for aborted. While only mounts drove changes, no serve
 
 We had foreseen that such a home draws its old ids again, and had it skip those. We had not thought of the slots.
 
-**Fix.** After any stop of its clock, a client goes on with slots from a random number on.
+**Fix.** After any stop of its clock, a client goes on with slots from a random number on. So does a home after a pause, since a machine that is reverted may set its clock right at once.
 
-**Cost.** Each stop leaves the old slots' records in the directories until that client's replies are pruned.
+**Cost.** Each stop or pause leaves the old slots' records in the directories until that client's replies are pruned.
 
 **Test.** `a_home_that_is_reverted_with_its_memory_takes_no_old_vote_for_a_new_one`. Without the fix, cases 5 and 14 of its first 24 failed, and with it none.
 
-**What stays.** A server that trusts its clock sees no stop. It must not be reverted with its memory, just as it must not be paused.
+**What stays.** A server that trusts a clock which stands still sees neither. It must not be reverted with its memory, just as it must not be paused.

@@ -1,7 +1,6 @@
 //! The numbers of the places in which deciders keep a client's records (rule 5).
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use crate::Client;
 
@@ -11,17 +10,17 @@ pub(super) struct VoteSlots {
     count: u32,
     /// Those whose records can no longer be asked for.
     free: BTreeSet<u32>,
-    /// What the client's clock had missed when it began with these.
-    missed_time: Duration,
+    /// How many the client had counted when it began with these slots.
+    possible_reverts: u64,
 }
 
 impl VoteSlots {
-    /// A stop of the clock may be a revert, and any slot may then have a record that the client has forgotten. So it goes on
+    /// After a revert, any slot may have a record that the client has forgotten. So it goes on
     /// with others, far from those.
     pub(super) fn take(&mut self, client: &Client) -> u32 {
-        let missed_time = client.missed_time();
-        if missed_time != self.missed_time {
-            *self = Self { first: client.draw() as u32, missed_time, ..Self::default() };
+        let possible_reverts = client.count_possible_reverts();
+        if possible_reverts != self.possible_reverts {
+            *self = Self { first: client.draw() as u32, possible_reverts, ..Self::default() };
         }
         self.free.pop_first().unwrap_or_else(|| {
             self.count += 1;

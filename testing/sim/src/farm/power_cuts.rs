@@ -8,7 +8,7 @@ use sixfold_fs::{Rename, tree};
 
 use super::*;
 use crate::Verdict;
-use crate::world::TrueTime;
+use crate::world::{Frozen, TrueTime, World};
 
 const MOUNTS: usize = 40;
 const LATEST: Bytes = Bytes::from_static(b"latest");
@@ -125,25 +125,32 @@ fn power_cuts_under_the_full_rate_of_renames_leave_a_clean_tree_with_every_ackno
     on_cases(8, rename_through_power_cuts);
 }
 
-/// The other directory still has its replies to the ids that the home has drawn since the snapshot.
+/// The directories still have its records, and their replies to the ids that it has drawn since the snapshot.
+fn revert_a_home(case: u64, after: Duration, revert: fn(&mut World, NodeId, &mut Frozen)) -> Verdict {
+    let begin = |time| {
+        let mut farm = Farm::on(time, case, 1);
+        farm.world.doubt_servers_clocks();
+        (make_directories(&mut farm, true), farm.mounts(MOUNTS), farm)
+    };
+    let (mut frozen, time) = begin(TrueTime::default()).2.world.freeze();
+    let (dirs, mounts, mut farm) = begin(time);
+    let (journeys, endings) = set_out(&mut farm, dirs, &mounts[..2]);
+    farm.pass(after);
+    revert(&mut farm.world, home_of(dirs[1]), &mut frozen);
+    farm.pass(8 * SECOND);
+    if let Some(ending) = endings.iter().find_map(|ending| ending.try_recv().ok()) {
+        return Err(format!("a call gave {ending:?}"));
+    }
+    mounts.iter().for_each(|&mount| farm.world.stop(mount, Stop::Crash));
+    check_tree(&mut farm, dirs, &journeys)
+}
+
 #[test]
 fn a_home_that_is_reverted_with_its_memory_takes_no_old_vote_for_a_new_one() {
-    on_cases(8, |case| {
-        let begin = |time| {
-            let mut farm = Farm::on(time, case, 1);
-            farm.world.doubt_servers_clocks();
-            (make_directories(&mut farm, true), farm.mounts(MOUNTS), farm)
-        };
-        let (mut frozen, time) = begin(TrueTime::default()).2.world.freeze();
-        let (dirs, mounts, mut farm) = begin(time);
-        let (journeys, endings) = set_out(&mut farm, dirs, &mounts[..2]);
-        farm.pass(4 * PROMPT);
-        farm.world.revert(home_of(dirs[1]), &mut frozen);
-        farm.pass(8 * SECOND);
-        if let Some(ending) = endings.iter().find_map(|ending| ending.try_recv().ok()) {
-            return Err(format!("a call gave {ending:?}"));
-        }
-        mounts.iter().for_each(|&mount| farm.world.stop(mount, Stop::Crash));
-        check_tree(&mut farm, dirs, &journeys)
-    });
+    on_cases(16, |case| revert_a_home(case, 4 * PROMPT, World::revert));
+}
+
+#[test]
+fn nor_does_one_whose_clocks_are_set_right_at_once() {
+    on_cases(16, |case| revert_a_home(case, 2 * SECOND, World::revert_but_for_clocks));
 }

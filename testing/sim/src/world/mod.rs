@@ -377,6 +377,13 @@ impl World {
         self.nodes[server] = Node { wake: self.now(), readable: Default::default(), ..node };
     }
 
+    /// The same, for a machine that sets its clocks right at once.
+    #[cfg(test)]
+    pub(crate) fn revert_but_for_clocks(&mut self, server: NodeId, frozen: &mut Frozen) {
+        frozen.at = self.now();
+        self.revert(server, frozen);
+    }
+
     /// Makes a node take `time` over each message.
     #[cfg(test)]
     pub(crate) fn slow_down(&mut self, node: NodeId, time: Duration) {

@@ -45,8 +45,9 @@ use crate::{Client, Conflict, Error, Result};
 
 /// A call holds its names once a directory has found it outdated, or once so many attempts have failed in other ways.
 const HOLD_AFTER: u32 = 3;
-/// An errand has its name to itself once it has lost so many places (rule 10).
-const PLACES_MAX: u32 = 3;
+/// An errand has its name to itself once it has lost [`HOLD_AFTER`] times, or so often with its whole line (rule 10). A line's
+/// calls would reach a low limit together, and would then run one at a time.
+const PLACES_MAX: u32 = 12;
 /// A client drives a call to its end once so many errands, and spells of its own, have come to nothing.
 const HANDOVERS_MAX: u32 = 4;
 /// The low bits of a rank are random. They order the calls that began within the same millisecond.
@@ -119,6 +120,8 @@ impl Transaction {
 struct Lessons {
     /// How many attempts have failed.
     losses: u32,
+    /// How many of those were aborted.
+    aborts: u32,
     /// The older the call, the higher (rule 8).
     rank: u64,
     /// The directories that need to know who owns their files. They cannot see that themselves.
@@ -305,7 +308,8 @@ impl Lessons {
         let Some(((target, shares), errand)) = self.turns_at.as_ref().zip(client.errand()) else {
             return Ok(None);
         };
-        let turn = client.coordinator().lines.await_turn(target, *shares && self.losses < PLACES_MAX).await;
+        let shares = *shares && self.losses < PLACES_MAX.min(self.aborts + HOLD_AFTER);
+        let turn = client.coordinator().lines.await_turn(target, shares).await;
         errand.check_time(client.now()).map(|()| Some(turn))
     }
 
@@ -320,6 +324,7 @@ impl Lessons {
     /// lower ranks wait for those.
     async fn learn(&mut self, client: &Client, conflict: Conflict) -> Result<()> {
         self.losses += 1;
+        self.aborts += u32::from(conflict == Conflict::Aborted);
         // The ticket clock starts again if its whole set does, and every later call would then pass for older.
         self.rank = self.rank.max(rank_of_new_call(client));
         match conflict {

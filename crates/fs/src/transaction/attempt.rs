@@ -233,10 +233,13 @@ impl<'a> Attempt<'a> {
         if is_planted!("transaction-11-walk-before-the-moved-directory-has-voted") {
             self.ask_first(&first).await?;
         }
-        if let Some(turn) = self.turn {
-            self.take_place(turn).await?;
-        }
-        self.ask_directory().await
+        let Some(turn) = self.turn else { return self.ask_directory().await };
+        self.take_place(turn).await?;
+        // Most likely somebody has changed the name past the line, which says nothing of this call's chances.
+        let is_outdated = |error: &Error| *error == Error::Conflict(Conflict::Outdated);
+        self.ask_directory()
+            .await
+            .map_err(|it| if is_outdated(&it) { Error::Conflict(Conflict::Aborted) } else { it })
     }
 
     /// Learns the victim from the line, has that vote, and waits until the place ahead has asked the directory (rule 9).

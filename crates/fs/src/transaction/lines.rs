@@ -28,15 +28,13 @@ struct Line {
     /// The room that the running attempts take.
     taken: u32,
     waiting: VecDeque<(u32, oneshot::Sender<()>)>,
-    last: Option<Forecast>,
+    places: VecDeque<Forecast>,
 }
 
 /// What a place tells the one behind it.
 #[derive(Clone)]
 pub(super) struct Forecast {
     tx: OpId,
-    /// The first of the places that build on each other.
-    first: OpId,
     /// What the name will lead to.
     pub(super) to: Option<DirEntry>,
     /// Gives `Ok` once the attempt has asked the directory, and an error if it never will.
@@ -58,7 +56,7 @@ struct Room<'a> {
 /// An attempt's place in the line for its name. Unless that attempt has committed, those behind it go when this is dropped.
 pub(super) struct Spot<'a> {
     room: &'a Room<'a>,
-    own: Forecast,
+    tx: OpId,
     asked: Option<oneshot::Sender<()>>,
     pub(super) has_committed: bool,
 }
@@ -115,17 +113,14 @@ impl Turn<'_> {
     }
 
     pub(super) fn last(&self) -> Option<Forecast> {
-        self.name.with(|line| line.last.clone())
+        self.name.with(|line| line.places.back().cloned())
     }
 
     /// Takes the last place, for an attempt that points the name `to` an entry.
     pub(super) fn join(&self, tx: OpId, to: Option<DirEntry>) -> Spot<'_> {
         let (asked, has_asked) = oneshot::channel();
-        let own = self.name.with(|line| {
-            let first = line.last.as_ref().map_or(tx, |ahead| ahead.first);
-            line.last.insert(Forecast { tx, first, to, has_asked: has_asked.shared() }).clone()
-        });
-        Spot { room: &self.name, own, asked: Some(asked), has_committed: false }
+        self.name.with(|line| line.places.push_back(Forecast { tx, to, has_asked: has_asked.shared() }));
+        Spot { room: &self.name, tx, asked: Some(asked), has_committed: false }
     }
 }
 
@@ -137,8 +132,10 @@ impl Spot<'_> {
 
 impl Drop for Spot<'_> {
     fn drop(&mut self) {
-        let Forecast { tx, first, .. } = self.own;
-        let is_over = |last: &mut Forecast| last.tx == tx || !self.has_committed && last.first == first;
-        self.room.with(|line| drop(line.last.take_if(is_over)));
+        self.room.with(|Line { places, .. }| match places.iter().position(|place| place.tx == self.tx) {
+            Some(own) if self.has_committed => drop(places.drain(..=own)),
+            Some(own) => places.truncate(own),
+            None => {}
+        });
     }
 }

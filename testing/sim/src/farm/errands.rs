@@ -165,6 +165,37 @@ impl Publishers {
     }
 }
 
+#[test]
+fn forty_mounts_replace_one_name_a_thousand_times_a_second_and_its_readers_hardly_wait() {
+    let mut publishers = Publishers::new();
+    let (dir, reader) = (publishers.dir, publishers.mounts(1)[0]);
+    publishers.add(40, 1);
+    let lookups = publishers.farm.repeat(reader, MILLISECOND, move |client| async move {
+        client.entry(dir, &NAME).await?.ok_or(Error::NotFound)
+    });
+    let ((rate, _), slowest) = (publishers.run(), lookups.times().max().unwrap());
+    println!("{rate} replaces a second, and the slowest lookup took {slowest:.1?}");
+    assert!(rate >= 1000 && slowest < 15 * MILLISECOND);
+}
+
+#[test]
+fn a_name_is_replaced_as_often_with_five_hundred_waiting_and_is_quick_again_once_they_have_gone() {
+    let mut publishers = Publishers::new();
+    publishers.add(100, 1);
+    let (busy, _) = publishers.run();
+    publishers.add(100, 5);
+    publishers.run();
+    let (crowded, slowest) = publishers.run();
+    publishers.programs.truncate(1);
+    publishers.farm.pass(SECOND / 2);
+    publishers.run();
+    let (_, afterwards) = publishers.run();
+    println!(
+        "{busy} and then {crowded} a second, the slowest in {slowest:.0?}, and {afterwards:.0?} afterwards"
+    );
+    assert!(crowded >= busy * 9 / 10 && slowest < SECOND && afterwards < 50 * MILLISECOND);
+}
+
 /// If such a call got a place, all behind it would lose theirs.
 #[test]
 fn a_caller_that_is_refused_again_and_again_does_not_slow_the_replacers_of_its_name() {

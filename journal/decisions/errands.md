@@ -29,10 +29,32 @@ So a mount drives until it loses a race in the directory. One line in `transacti
 
 ## What the model found
 
-- The oldest call could stand behind a younger one that a third outranked, while it outranked the third itself. All three failed for ever. So a call takes only three places.
+- The oldest call could stand behind a younger one that a third outranked, while it outranked the third itself. All three failed for ever. So a call takes only so many places.
 - To fall back on holds at once would let them refuse the line, whose calls would then hold too. So the fallback is a turn that stops the line in memory, and costs those who wait nothing.
 
 A reader added that a dead home leaves intents for hundreds of mounts, which must not cost each of them a second. An intent now names its home.
+
+## Figures
+
+All are from the simulator, with debug builds, one seed each, and servers that take no time over a message. So they cannot show the cost of a long queue, which was the point. Nothing was timed on real processes.
+Each mount creates a draft and renames it over one name.
+
+| Network | Load | Places in the log | Errands |
+|---|---|---|---|
+| Up to 2 ms each way, and one message in 100 ten times that | 40 mounts, replaces a second | 500 | 456 |
+| | The slowest lookup meanwhile | 23 ms | 11 ms |
+| | 600 programs | 3,838 | 914, with room for 64 |
+| | 40 turns at one lock file | 573 ms | 890 ms |
+| A steady round trip of 2 ms | 40 mounts | not run | 932 |
+| | The slowest lookup | not run | 6 ms |
+| | 100 mounts, just after they have started together | not run | 92 |
+| | 600 programs, the same | not run | 1,596, and the slowest took 1 s |
+| | 40 turns at one lock file | not run | 520 ms |
+
+The first four rows had every change as an errand. **So no gain in throughput has been shown.** On that network a slow message holds up all that follow it on a connection, and errands put all the traffic on a few. The room was then doubled.
+
+We think that the stall at the start comes from the mounts' first tries, which are their own. Each that wins voids the line, and after three of those all its calls ran one at a time.
+So a call that falls with its line now has twelve places, and a failure spares the places ahead of it. That change has not been run.
 
 ## What stayed
 

@@ -122,15 +122,17 @@ fn homes_that_are_evenly_busy_hand_nothing_over() {
 
 #[test]
 fn a_home_takes_its_groups_back_once_it_has_kept_up_for_a_while() {
-    let mut studio = Studio::new(0, |_| true);
-    let before = studio.shares()[0];
-    studio.farm.world.slow_down(0, 3 * MESSAGE_TIME);
+    let mut studio = Studio::new(0, |home| home == 0);
+    studio.run(2 * SECOND);
+    // Two mounts go on, which one home can serve with ease.
+    studio.writers.truncate(2);
+    studio.readers.truncate(2);
     studio.run(3 * SECOND);
-    studio.farm.world.slow_down(0, MESSAGE_TIME);
-    let held = studio.shares()[0];
+    let held = studio.shares();
     studio.run(14 * SECOND);
-    let after = studio.shares()[0];
-    assert!(2 * held < before && 10 * after > 9 * before, "{before} calls, then {held}, then {after}");
+    let after = studio.shares();
+    assert!(2 * held[0] < held.iter().sum(), "{held:?}");
+    assert!(after[0] > 0 && after[1..] == [0; SET_SIZE - 1], "{after:?}");
     studio.check_sizes().unwrap();
 }
 

@@ -215,8 +215,13 @@ impl Comparison {
         }
     }
 
+    /// Work that brings a lag with it does so at once. After a second in which nobody has lagged, the trouble is a new one.
     fn note_moved_lag(&mut self, now: Instant) {
-        if let Some(report) = self.report.as_mut().filter(|report| now - report.since < REPORTED_FOR.start) {
+        let is_fresh = |report: &&mut Report| {
+            now - report.since < REPORTED_FOR.start
+                && self.peers[&report.peer].has_lagged_within(LAG_ALONE_FOR, now)
+        };
+        if let Some(report) = self.report.as_mut().filter(is_fresh) {
             report.has_moved_the_lag |=
                 self.peers.iter().any(|(id, it)| *id != report.peer && it.lag == LAG_MAX);
         }

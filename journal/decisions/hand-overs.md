@@ -23,7 +23,7 @@ A home cannot tell whether it is slow or only popular, and need not. It gives aw
 That one goes last, an heir never passes it on, and each relapse makes the hold four times as long.
 
 **A few clients prove no queue.** At first 100 calls a second were enough. Seven of the simulator's fixed seeds then lost read leases that they should have kept, we think to clocks that drift by 3% or to
-uneven links, beside idle peers whose queue is nil. A home now needs 16 callers.
+uneven links, beside idle peers whose queue is nil. A home now needs 16 callers, and those seeds pass.
 
 **A slow server with no work looks like the best heir.** So a home that has handed anything over tells its peers that it takes nothing.
 
@@ -46,6 +46,8 @@ In the simulator, 40 mounts make 1,800 appends and 3,600 `stat`s a second on 36 
 
 In seed 0 the queue seems to have stayed under the 3 ms that are worth a move. The tests therefore run at half this pace, with messages of 50 µs.
 With all the busy groups on one home, the p50 fell from 5.9 ms in the first two seconds to 2.4, which is that of an even load. At a third of the speed, the p99 was 30 ms in the first three seconds, and then 5.1.
+
+Nothing has been measured on real processes.
 
 ## What it does not do
 

@@ -6,3 +6,6 @@
 peer whose probes had missed the lost packets kept the old verdict against three.
 
 **Fix.** The most reports win. The test now runs six seeds.
+
+**That was only half of it.** A later shift failed seed 1 again. By reading, the peers had not missed the trouble. They took it for inherited with the work, since it began just under 2 s after their last report.
+A lag now counts as inherited only within a second of the reported server's own. [That has not been run](../../unfinished/flow.md).

@@ -217,6 +217,7 @@ impl Session {
     fn has_room(&self, growth: Growth) -> bool {
         self.space.is_none_or(|space| match growth {
             Growth::Data => space.free_bytes > 0,
+            Growth::Stream => space.free_bytes > 0 && !space.holds_streams,
             Growth::Slight => space.spare_bytes > 0,
         })
     }

@@ -455,6 +455,9 @@ pub struct Space {
     pub reclaiming: bool,
     /// Even the reserve is used up, so the server takes no log entry at all.
     pub exhausted: bool,
+    /// Its drives are behind, and what is left of its flash is for small writes. Large ones should wait.
+    #[serde(default)]
+    pub holds_streams: bool,
 }
 
 /// From a server to a client, about one inode. A server reports only what it has synced.

@@ -26,8 +26,8 @@ pub(crate) struct Room {
     /// Until then, data that clients have deleted may not have reached the store's reclaiming yet.
     expected_by: Instant,
     /// What every open session was last told: whether data had no room, whether names had none, whether anything had any,
-    /// and whether space was coming back.
-    announced: [bool; 4],
+    /// whether space was coming back, and whether streams were held.
+    announced: [bool; 5],
     /// The room for data that they were told of then.
     announced_bytes: u64,
     /// Until then, a change of that alone is no news.
@@ -67,7 +67,13 @@ impl Room {
     ) {
         self.may_have_changed = false;
         let space = self.space(store, now);
-        let news = [space.free_bytes == 0, space.spare_bytes == 0, space.exhausted, space.reclaiming];
+        let news = [
+            space.free_bytes == 0,
+            space.spare_bytes == 0,
+            space.exhausted,
+            space.reclaiming,
+            space.holds_streams,
+        ];
         let has_moved = space.free_bytes.abs_diff(self.announced_bytes) > self.announced_bytes / NEWS_SHARE;
         if self.announced != news || has_moved && now >= self.quiet_until {
             (self.announced, self.announced_bytes, self.quiet_until) =

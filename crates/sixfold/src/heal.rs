@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use serde_json::json;
 use sixfold_protocol::admission::Admission;
+use sixfold_protocol::drive::DriveState;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::timing::LEASE_MAX;
@@ -117,6 +118,20 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
         total(|health| health.repaired_inodes),
         size(total(|health| health.repaired_bytes)),
     );
+    if let owed @ 1.. = total(|health| health.drives.iter().map(|drive| drive.owed_bytes).sum()) {
+        line += &format!("; {} of lost drives to rebuild", size(owed));
+    }
+    if total(|health| {
+        health
+            .drives
+            .iter()
+            .filter(|it| it.state == DriveState::Away)
+            .map(|it| it.held_bytes - it.owed_bytes)
+            .sum()
+    }) > 0
+    {
+        line += "; a drive is away, and is awaited for ten minutes unless one is added";
+    }
     if let short @ 1.. = total(|health| health.short_of_grants) {
         line += &format!("; {short} leased inodes to lock again");
     }

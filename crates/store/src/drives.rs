@@ -316,6 +316,15 @@ impl Drives {
         self.drives.values().any(|drive| drive.has_room(self.options.piece_bytes))
     }
 
+    /// Whether pieces wait for drives that will take them.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.mover.has_pieces_from_flash() && self.has_room()
+    }
+
+    pub(crate) fn held_bytes(&self) -> u64 {
+        self.drives.values().map(|drive| drive.held_bytes).sum()
+    }
+
     /// Whether flash may get room from the mover.
     pub(crate) fn may_free_flash(&self) -> bool {
         self.has_unsaved() || self.has_room() && self.mover.has_work()

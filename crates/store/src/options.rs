@@ -36,6 +36,8 @@ pub struct Options {
     pub reserve_bytes: u64,
     /// How fast the scrub reads.
     pub scrub_bytes_per_second: u64,
+    /// It reads faster if it would otherwise take longer than this over the drives.
+    pub scrub_drives_within: Duration,
     /// The pause between two passes of the scrub.
     pub scrub_rest: Duration,
     /// How long fragments rest on flash before they move to a drive, unless the flash is filling.
@@ -71,6 +73,7 @@ impl Default for Options {
             number_ranges: 4096,
             reserve_bytes: 1 << 30,
             scrub_bytes_per_second: 16 << 20,
+            scrub_drives_within: Duration::from_hours(6 * 24),
             scrub_rest: Duration::from_secs(600),
             move_after: Duration::from_secs(30),
             moved_stripes_min: 64,
@@ -125,6 +128,7 @@ impl Options {
             number_ranges: 0,
             reserve_bytes: 1 << 20,
             scrub_bytes_per_second: 256 << 10,
+            scrub_drives_within: Duration::from_secs(5),
             scrub_rest: Duration::from_secs(5),
             move_after: Duration::from_millis(300),
             moved_stripes_min: 1,

@@ -11,6 +11,7 @@
 //! been overwritten with no memtable left to show it, so nothing from that step is moved.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -104,9 +105,18 @@ impl Scrubber {
         self.cursor.clone()
     }
 
-    pub(crate) fn poll_step(&mut self, now: Instant, guard: ReadGuard, options: &Options) -> Option<Step> {
-        let budget_bytes = (options.scrub_bytes_per_second as f64 * SCRUB_STEP.as_secs_f64()) as u64;
-        if self.running || now < self.next || budget_bytes == 0 {
+    /// It goes faster than the options say if it would not get through the bytes `on_drives` in time.
+    pub(crate) fn poll_step(
+        &mut self,
+        now: Instant,
+        guard: ReadGuard,
+        on_drives: u64,
+        options: &Options,
+    ) -> Option<Step> {
+        let bytes_per_second =
+            options.scrub_bytes_per_second.max(on_drives / options.scrub_drives_within.as_secs());
+        let budget_bytes = (bytes_per_second as f64 * SCRUB_STEP.as_secs_f64()) as u64;
+        if self.running || now < self.next || options.scrub_bytes_per_second == 0 {
             return None;
         }
         (self.running, self.overtaken, self.next) = (true, false, now + SCRUB_STEP);
@@ -200,7 +210,7 @@ impl Repacker {
 impl Step {
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
         let (mut spans, mut bytes, mut next) = (Vec::new(), 0, Vec::new());
-        let mut regions = Regions::default();
+        let (mut regions, mut last_end) = (Regions::default(), None);
         let read_bytes_min = if self.repacks { BLOCK } else { BLOCK.max(self.budget_bytes / STEP_READS_MAX) };
         let end = if self.repacks { row::all(row::Kind::Span).end } else { vec![u8::MAX] };
         for row in storage.scan(self.cursor.clone()..end) {
@@ -219,8 +229,12 @@ impl Step {
                     bytes += REPACK_ROW_BYTES;
                     continue;
                 }
-                // However few its fragments, a span may cost a read of its own.
-                bytes += span.addresses().map_or(0, |stored| read_bytes_min.max(stored.end - stored.start));
+                // However few its fragments, a span costs a read of its own, unless it goes on with a piece.
+                if let Some(Range { start, end }) = span.addresses() {
+                    let goes_on =
+                        last_end.replace((inode, end)) == Some((inode, start)) && !is_on_flash(start);
+                    bytes += if goes_on { end - start } else { read_bytes_min.max(end - start) };
+                }
                 spans.push((inode, span));
             }
         }

@@ -18,6 +18,7 @@ use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, Version, unless_plant
 use crate::capacity::Capacity;
 use crate::checkpoint::{Checkpoint, Mark};
 use crate::disk::{Disk, FileName, OtherStores};
+use crate::drives::mover::Pressure;
 use crate::drives::{Drives, Flash, Standing};
 use crate::error::Result;
 use crate::extent_store::{ExtentStore, SEGMENT};
@@ -560,7 +561,8 @@ impl Store {
         // Every write lands on flash.
         let (total_bytes, free_bytes) =
             (total_bytes + on_drives, if free_bytes == 0 { 0 } else { free_bytes + free_on_drives });
-        Space { total_bytes, free_bytes, spare_bytes, reclaiming, exhausted }
+        let holds_streams = self.drives.is_behind() && self.unclaimed().pressure() == Pressure::High;
+        Space { total_bytes, free_bytes, spare_bytes, reclaiming, exhausted, holds_streams }
     }
 
     /// Whether anything at all may be logged: not if the reserve is nearly gone, or the disk lags far behind.
@@ -612,7 +614,9 @@ impl Store {
             self.begin_checkpoint();
         }
         self.jobs.tick(now, self.capacity.is_above_floor());
-        if let Some(step) = self.scrubber.poll_step(now, self.reclaimer.guard(), &self.options) {
+        if let Some(step) =
+            self.scrubber.poll_step(now, self.reclaimer.guard(), self.drives.held_bytes(), &self.options)
+        {
             self.jobs.push(StoreWork::Scrub(step));
         }
     }

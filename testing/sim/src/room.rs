@@ -7,7 +7,7 @@ use sixfold_fs::{Client, Error, Locking, LogError, Rename, Result};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
 use crate::harness::on_cases;
-use crate::harness::{Farm, ROOT, SECOND, new};
+use crate::harness::{Farm, ROOT, SECOND, new, slowest};
 use crate::plan::Plan;
 use crate::world::{NodeId, Stop};
 
@@ -421,4 +421,34 @@ fn make_room_while_another_set_is_down(truncates: bool) {
     farm.answer(mount, async |client| client.unlink(ROOT, "large".into()).await).unwrap();
     farm.pass(60 * SECOND);
     assert_eq!(farm.answer(mount, append), Ok(()), "the deletion has made no room");
+}
+
+/// Four streams write twice what the flash holds, faster than the one drive takes it.
+#[test]
+fn streams_that_outlast_the_flash_wait_for_the_drives_and_small_writes_do_not() {
+    const CALL: usize = 128 << 10;
+    const CALLS: usize = 256;
+    let mut farm = Farm::slower_with(0, |plan| Plan { drives: 1, ..plan });
+    let [streamer, appender] = [(); 2].map(|()| farm.idle_mount());
+    let [log, files @ ..] =
+        ["log", "a", "b", "c", "d"].map(|it| farm.create(streamer, ROOT, it, new(Kind::File)));
+    (0..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(16 << 20));
+    let appends = farm.keep_appending(appender, SECOND / 100, log);
+    let streams = files.map(|file| {
+        farm.start(streamer, async move |client| {
+            for call in 0..CALLS {
+                client.write(file, (call * CALL) as u64, vec![call as u8; CALL].into()).await?;
+            }
+            Result::Ok(())
+        })
+    });
+    streams.into_iter().for_each(|stream| assert_eq!(farm.wait(stream, 60 * SECOND), Some(Ok(()))));
+    let slowest = slowest([&appends]);
+    println!("slowest {slowest:?} at {:?}", farm.world.now());
+    assert!(slowest < SECOND / 10, "a small write has taken {slowest:?}");
+    for (file, call) in files.into_iter().flat_map(|file| [(file, 0), (file, CALLS - 1)]) {
+        let read =
+            farm.answer(appender, async move |client| client.read(file, (call * CALL) as u64, CALL).await);
+        assert!(read.unwrap() == vec![call as u8; CALL]);
+    }
 }

@@ -166,6 +166,9 @@ pub struct Write {
     pub drop_set_id: bool,
 }
 
+/// A write of this size counts as part of a stream.
+const STREAM_BYTES_MIN: usize = 64 << 10;
+
 impl Operation for Write {
     type Output = u64;
     const PROPERTIES: Properties = CHANGES_CONTENTS;
@@ -182,7 +185,10 @@ impl Operation for Write {
     }
 
     fn apply(&self, inode: &mut View) -> Step<u64> {
-        self.apply_within(inode, Growth::Data)
+        self.apply_within(
+            inode,
+            if self.data.len() < STREAM_BYTES_MIN { Growth::Data } else { Growth::Stream },
+        )
     }
 }
 

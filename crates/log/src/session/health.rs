@@ -22,6 +22,8 @@ const STUCK_FROM: Timeout = Timeout::new(150, 2);
 pub enum Growth {
     /// New data, or a new object.
     Data,
+    /// So much new data that it can wait for a server's drives, and leave its flash to small writes.
+    Stream,
     /// Something small that programs need in order to get on with other sets, or to clean up, or stores that a mapping
     /// has taken. It may use a part of the servers' reserve.
     Slight,
@@ -221,7 +223,8 @@ impl Sessions {
         let expects_room = |server: &ServerId| {
             let session = &self[*server];
             session.is_answering()
-                && (session.has_room(growth) || session.space.is_some_and(|space| space.reclaiming))
+                && (session.has_room(growth)
+                    || session.space.is_some_and(|space| space.reclaiming || space.holds_streams))
         };
         self.is_full(set, growth).then(|| match set.servers().filter(expects_room).count() {
             WRITE_QUORUM.. => LogError::Reclaiming(set),

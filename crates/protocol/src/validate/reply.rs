@@ -40,6 +40,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
             spare_bytes: _,
             reclaiming: _,
             exhausted: _,
+            holds_streams: _,
         }) => Ok(()),
         Reply::Rejected(reason) => text(reason),
         Reply::Pong {

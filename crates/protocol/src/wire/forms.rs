@@ -119,6 +119,7 @@ forms! {
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space {
         0 total_bytes: u64, 1 free_bytes: u64, 2 reclaiming: bool, 3 spare_bytes: u64, #[default] 4 exhausted: bool,
+        5 holds_streams: Sparse<bool>,
     }
     enum InodeReply for message::InodeReply {
         0 Granted(0 term: TermId, 1 grant: Box<Grant>), 1 Leased(0 lease: Box<ReadLease>),

@@ -124,6 +124,10 @@ impl Mover {
         self.is_searching || self.survey.is_some() || !self.waiting.is_empty() || !self.claimed.is_empty()
     }
 
+    pub(super) fn has_pieces_from_flash(&self) -> bool {
+        self.pieces.iter().any(|piece| !piece.leaves_drive)
+    }
+
     pub(super) fn poll_search(
         &mut self,
         now: Instant,

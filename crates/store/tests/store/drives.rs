@@ -317,3 +317,46 @@ fn only_the_stores_own_drives_are_used_wherever_they_are_mounted() {
     pass(&mut store, &mut now, 3);
     assert!(joined(&read(&mut store, FILE, 0..STRIPES)) == fragments(0..STRIPES, 0));
 }
+
+#[test]
+fn streams_are_held_only_while_the_flash_is_short_and_the_drives_are_behind() {
+    let mut rig = Rig::new(1);
+    rig.disk.set_capacity(64 << 20);
+    rig.bays[0].set_fault(Some(DriveFault::IsFull));
+    rig.pass(2);
+    for first in (0..).step_by(1024) {
+        write_file(&mut rig.store, FILE, first..first + 1024);
+        rig.pass(3);
+        assert!(!rig.store.space().holds_streams);
+        if rig.store.space().free_bytes < 3 << 20 {
+            break;
+        }
+    }
+    rig.bays[0].set_fault(None);
+    rig.now = rig.now + Duration::from_secs(1);
+    rig.store.tick(rig.now);
+    while !rig.store.space().holds_streams {
+        let job = rig.store.poll_job().expect("the drive has caught up before any stream was held");
+        rig.store.handle_done(job.run()).unwrap();
+    }
+    assert!(rig.store.space().free_bytes > 0);
+    rig.pass(5);
+    assert!(!rig.store.space().holds_streams);
+}
+
+/// Its rows are of one stripe each, so at 25 reads a step it would take 160 steps.
+#[test]
+fn the_scrub_gets_through_the_drives_in_time_however_small_the_writes_were() {
+    let mut rig = Rig::new(1);
+    (0..STRIPES).for_each(|stripe| write_file(&mut rig.store, FILE, stripe..stripe + 1));
+    rig.pass(60);
+    let scrub_drives_within = Duration::from_secs(2);
+    let mut store =
+        open_with(rig.disk.clone(), Options { scrub_bytes_per_second: 1, scrub_drives_within, ..OPTIONS() });
+    rig.bays[0].set_fault(Some(DriveFault::FailsReads));
+    for step in 1..=25 {
+        store.tick(Instant(0) + step * Duration::from_millis(100));
+        run_jobs(&mut store);
+    }
+    assert_eq!(store.stats().damaged_fragments, STRIPES);
+}

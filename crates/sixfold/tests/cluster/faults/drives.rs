@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::process::Signal;
 use sixfold_disk::LoopDisk;
 
 use super::load::{BUSY, Load};
@@ -116,6 +117,28 @@ fn a_drive_that_loses_its_power_keeps_all_that_has_left_the_flash() {
     assert!(fs::read(cluster.path(2, "1")).unwrap() == noise(1, FILE_BYTES));
     disk.reboot();
     check_server_0(&cluster, load, &[1]);
+}
+
+/// The drive is a mount of another volume, whose process is paused. So every system call on it hangs.
+#[test]
+fn a_drive_that_hangs_holds_no_call_up() {
+    let cluster = Cluster::planned();
+    let beneath = cluster.neighbour("--sets 1 --mounts 1");
+    fs::create_dir_all(bay(&cluster, 0, 1)).unwrap();
+    std::os::unix::fs::symlink(beneath.path(0, ""), bay(&cluster, 0, 0)).unwrap();
+    let flags = format!("--sets 1 --mounts 4 --drives 1 --host {} --base-port {BASE_PORT}", cluster.host);
+    cluster.dev(&format!("up {flags}")).succeeded();
+    write_and_move(&cluster, 1);
+    assert!(kibibytes_in(&bay(&cluster, 0, 0)) > 0);
+
+    let load = Load::start(&cluster);
+    beneath.pause(Node::Client(0));
+    assert!(fs::read(cluster.path(2, "1")).unwrap() == noise(1, FILE_BYTES));
+    await_status(&cluster, "drive 0 of server 0: missing or not answering");
+    load.await_progress(&BUSY);
+    beneath.signal(Node::Client(0), Signal::CONT);
+    check_server_0(&cluster, load, &[1]);
+    assert!(!cluster.log(Node::Server(0)).contains("will be rebuilt"));
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod company;
 mod config;
 mod context;
 mod engine;
+mod errand;
 mod follow_ups;
 mod hard_wait;
 mod held_locks;
@@ -45,8 +46,9 @@ mod stats;
 mod tasks;
 
 pub use admission::Admission;
-pub use client::Leader;
+pub use client::{Leader, Leftover};
 pub use config::{Config, Locking};
+pub use errand::Errand;
 pub use hard_wait::HardWait;
 pub use held_locks::HeldLocks;
 pub use notices::News;

@@ -8,19 +8,20 @@ use futures::future::{OptionFuture, RemoteHandle, join, join_all, pending, selec
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
 
-use super::abandoned::{carry_out_for_receipts, far_decider, resolve, resolve_after_outage};
+use super::abandoned::{far_decider, resolve, resolve_after_outage, show};
+use super::lines::{Spot, Turn};
 use super::{FarVotes, Lessons, Transaction, ancestry};
-use crate::inode::{Decider, Intent, Role};
+use crate::inode::{Decider, Intent, Kind, Role};
 use crate::item::DirEntry;
 use crate::ops::{
-    Ballot, Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Move, Outcome, RecallLeases, Resolve,
-    ResolveNow, SetName, Touch, Turn, Unlink, Vote,
+    Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Made, Move, Outcome, Peek, RecallLeases,
+    Resolve, ResolveNow, SetName, Touch, Unlink, Vote,
 };
 use crate::pointer::Pointer;
 use crate::{Client, Conflict, Error, Locking, LogError, Result, placement};
 
 /// A link never waits once its file has voted. So any victim's vote may wait for a link, even if its transaction has
-/// meanwhile been queued. The same goes for a step of a mend.
+/// a place in a line. The same goes for a step of a mend.
 const LINK_RANK: u64 = 0;
 
 /// The sets exchange their own words every second, which covers all but the latest records.
@@ -40,16 +41,24 @@ pub(super) struct Attempt<'a> {
     deciders: Vec<Decider>,
     /// The lock term of a new inode that decides.
     term: Option<TermId>,
-    turn: Turn,
+    /// An errand's turn, if it may take a place, and then that place.
+    turn: Option<&'a Turn<'a>>,
+    spot: Option<Spot<'a>>,
     /// The inodes that may have an intent.
     laid: BTreeSet<InodeId>,
     /// A birth that this attempt has stopped waiting for.
-    slow_birth: Option<RemoteHandle<Result<Ballot>>>,
+    slow_birth: Option<RemoteHandle<Result<()>>>,
     began_at: Instant,
+    has_committed: bool,
 }
 
 impl<'a> Attempt<'a> {
-    pub(super) fn new(client: &'a Client, transaction: Transaction, lessons: &'a Lessons) -> Self {
+    pub(super) fn new(
+        client: &'a Client,
+        transaction: Transaction,
+        lessons: &'a Lessons,
+        turn: Option<&'a Turn<'a>>,
+    ) -> Self {
         let tx = client.new_id();
         let rank = if matches!(transaction.arrival, Some(Edit::Link(_) | Edit::Repoint(_))) {
             unless_planted!(LINK_RANK, "transaction-08-rank-a-link-like-any-call", lessons.rank)
@@ -57,9 +66,8 @@ impl<'a> Attempt<'a> {
             lessons.rank
         };
         client.coordinator().under_way.lock().insert(tx);
-        let turn = if transaction.takes_any_victim { Turn::Join } else { Turn::Pass };
-        let vote_slots = &mut *client.coordinator().vote_slots.lock();
-        let slot = (0..u32::MAX).take_while(|number| !vote_slots.insert(*number)).count() as u32;
+        let slot = client.coordinator().vote_slots.lock().take(client);
+        let turn = turn.filter(|turn| turn.is_shared() && transaction.takes_any_victim);
         let (parts, deciders, laid) = Default::default();
         Self {
             client,
@@ -72,16 +80,21 @@ impl<'a> Attempt<'a> {
             deciders,
             term: None,
             turn,
+            spot: None,
             laid,
             slow_birth: None,
             began_at: client.now(),
+            has_committed: false,
         }
     }
 
-    /// Gives the transaction back if it has committed.
-    pub(super) async fn run(mut self) -> Result<Transaction> {
+    pub(super) async fn run(mut self) -> Result<()> {
         self.find_parts();
         let outcome = self.collect_votes().await;
+        self.has_committed = outcome.is_ok();
+        if let Some(mut spot) = self.spot.take() {
+            spot.has_committed = self.has_committed;
+        }
         self.client.coordinator().under_way.lock().remove(&self.tx);
         let is_in_doubt = unless_planted!(
             outcome.as_ref().is_err_and(Error::is_unknown),
@@ -93,31 +106,32 @@ impl<'a> Attempt<'a> {
             self.note_record();
         }
         self.resolve_later((!is_in_doubt).then_some(outcome.is_ok()));
-        outcome.and(shown).map(|()| self.transaction)
+        outcome.and(shown)
     }
 
-    /// Carries out the intents that a `stat` would otherwise leave out if it could not reach a decider (rule 14).
-    async fn show_across_sets(&mut self) -> Result<()> {
+    /// The inodes whose intents a `stat` would leave out if it could not reach a decider (rule 14).
+    fn unshown(&self) -> Vec<InodeId> {
         if self.laid.iter().all(|inode| inode.set() == self.directory().set()) {
-            return Ok(());
+            return Vec::new();
         }
         let is_awaited = |(inode, edits): &(&InodeId, &Vec<Edit>)| {
             edits.iter().any(Edit::changes_stat) && self.intent(edits.to_vec()).shows_once_resolved(**inode)
         };
-        let awaited = Vec::from_iter(self.parts.iter().filter(is_awaited).map(|(inode, _)| *inode));
-        if carry_out_for_receipts(&self.marking(), self.tx, &awaited).await.is_err() {
-            let sets = BTreeSet::from_iter(awaited.iter().map(|inode| inode.set()));
-            let down = sets.into_iter().flat_map(|set| self.client.down(set)).collect();
-            return Err(LogError::Unknown { inode: self.directory(), down }.into());
+        self.parts.iter().filter(is_awaited).map(|(inode, _)| *inode).collect()
+    }
+
+    async fn show_across_sets(&mut self) -> Result<()> {
+        let awaited = self.unshown();
+        if !awaited.is_empty() {
+            show(&self.marking(), self.directory(), self.tx, &awaited).await?;
+            self.laid.retain(|inode| !awaited.contains(inode));
         }
-        self.laid.retain(|inode| !awaited.contains(inode));
         Ok(())
     }
 
     /// Asks for every vote, in an attempt that has no deciders and so changes nothing (rule 13). Gives a refusal that was made
     /// while the directories held the names as expected, or else a conflict.
     pub(super) async fn rehearse(mut self) -> Error {
-        self.turn = Turn::Pass;
         self.find_parts();
         let refusal = self.find_refusal().await.err();
         self.client.coordinator().under_way.lock().remove(&self.tx);
@@ -126,6 +140,7 @@ impl<'a> Attempt<'a> {
     }
 
     async fn find_refusal(&mut self) -> Result<()> {
+        self.check_parts()?;
         let (directories, others): (Vec<_>, Vec<_>) =
             self.parts.keys().partition(|inode| self.parts[inode].iter().all(|edit| edit.name().is_some()));
         self.ask_first(&directories).await?;
@@ -168,7 +183,6 @@ impl<'a> Attempt<'a> {
             }
         }
         edits.extend(target.1.to.map(|entry| entry.inode).zip(arrival.clone()));
-        // The target's edit must be its directory's last, because that is the one which takes turns.
         edits.extend(names().map(|(dir, edit)| (*dir, edit.clone().into())));
         self.parts.clear();
         edits.into_iter().for_each(|(inode, edit)| self.parts.entry(inode).or_default().push(edit));
@@ -187,13 +201,25 @@ impl<'a> Attempt<'a> {
         })
     }
 
+    fn check_parts(&self) -> Result<()> {
+        self.client
+            .errand()
+            .map_or(Ok(()), |errand| errand.check_parts(self.client, self.parts.keys().copied()))
+    }
+
     async fn collect_votes(&mut self) -> Result<()> {
+        self.check_parts()?;
         self.choose_deciders().await.map_err(Error::nothing_changed)?;
         if let [_, second] = self.deciders[..] {
             return self.ask_both(second).await;
         }
         let mut first = Vec::from_iter(self.parts.keys().copied().filter(|inode| *inode != self.directory()));
+        // The victim is only a guess until the attempt has its place. That is worth a vote if it saves a step, and will probably hold.
+        if self.turn.is_some_and(|turn| self.transaction.source.is_none() || !turn.is_alone()) {
+            first.retain(|inode| self.transaction.target.1.from.is_none_or(|guess| guess.inode != *inode));
+        }
         match (&self.transaction.arrival, &first[..]) {
+            (_, []) => {}
             (Some(Edit::Birth(_)), &[new]) if new.set() != self.directory().set() => {
                 self.ask_far_newcomer(new).await?;
                 first.clear();
@@ -207,10 +233,54 @@ impl<'a> Attempt<'a> {
         if is_planted!("transaction-11-walk-before-the-moved-directory-has-voted") {
             self.ask_first(&first).await?;
         }
-        match self.ask_directory().await? {
-            Ballot::Voted => Ok(()),
-            Ballot::Queued(victim) => self.take_turn(victim).await,
+        if let Some(turn) = self.turn {
+            self.take_place(turn).await?;
         }
+        self.ask_directory().await
+    }
+
+    /// Learns the victim from the line, has that vote, and waits until the place ahead has asked the directory (rule 9).
+    async fn take_place(&mut self, turn: &'a Turn<'a>) -> Result<()> {
+        let (SetName { name, from: guess, to }, ahead) = (self.transaction.target.1.clone(), turn.last());
+        // With any other victim the call has more to decide than which file loses a link.
+        let is_fit = |victim: Option<DirEntry>| {
+            let is_victim = |entry: Option<DirEntry>| entry.map(|it| it.inode) == victim.map(|it| it.inode);
+            victim == guess
+                || !(is_victim(to) || is_victim(guess) || victim.is_some_and(|it| it.kind == Kind::Directory))
+        };
+        if let Some(ahead) = ahead.as_ref().filter(|ahead| !is_fit(ahead.to)) {
+            _ = ahead.has_asked.clone().await;
+            return Err(Error::Conflict(Conflict::Outdated));
+        }
+        self.spot = Some(turn.join(self.tx, to));
+        let victim = match &ahead {
+            Some(ahead) => ahead.to,
+            None => self.client.apply(self.directory(), Peek(name)).await?,
+        };
+        if !is_fit(victim) {
+            return Err(Error::Conflict(Conflict::Outdated));
+        }
+        if victim != guess {
+            if let Some(guess) = guess.filter(|guess| self.laid.remove(&guess.inode)) {
+                let (client, tx) = (self.client.clone(), self.tx);
+                self.client.spawn(async move {
+                    _ = client.apply(guess.inode, Resolve { tx, committed: false }).await
+                });
+            }
+            self.transaction.target.1.from = victim;
+            self.find_parts();
+            self.check_parts()?;
+        }
+        if let Some(victim) = victim.filter(|victim| !self.laid.contains(&victim.inode)) {
+            // The victim is only a forecast, so its refusal may be beside the point.
+            let refused = |error: Error| {
+                if error.may_be_outdated() { Error::Conflict(Conflict::Outdated) } else { error }
+            };
+            self.ask_first(&[victim.inode]).await.map_err(refused)?;
+        }
+        let Some(ahead) = ahead else { return Ok(()) };
+        self.client.count(|stats| stats.transactions_queued += 1);
+        ahead.has_asked.await.map_err(|_| Error::Conflict(Conflict::Aborted))
     }
 
     /// Rule 11.
@@ -239,7 +309,10 @@ impl<'a> Attempt<'a> {
         let (replaced, earlier) = earlier.unwrap_or((self.tx, Vec::new()));
         let own = sets.iter().filter(|_| sets.len() > 1).map(|set| (*set, self.tx));
         let receipts = |(set, tx)| self.client.receipts_after(set, tx).into_iter().map(move |it| (set, it));
-        let debts = own.chain(earlier.iter().map(|set| (*set, replaced))).flat_map(receipts).collect();
+        // The anchor's vote has the mount's receipt.
+        let errand = self.client.errand().filter(|_| self.has_committed && sets.len() > 1);
+        let debts = own.chain(earlier.iter().map(|set| (*set, replaced))).flat_map(receipts);
+        let debts = debts.chain(errand.map(|it| (it.dir.set(), it.receipt))).collect();
         self.client.resting_on(sets.into_iter().chain(earlier)).owed(debts)
     }
 
@@ -286,7 +359,10 @@ impl<'a> Attempt<'a> {
         };
         // The directory's vote hides the name until the other's is known, so that must not depend on another set.
         let mut second = second.filter(|(inode, _)| {
-            client.locking() != Locking::PerOp && inode.set() == dir.set() && client.is_writable(dir.set())
+            client.errand().is_none()
+                && client.locking() != Locking::PerOp
+                && inode.set() == dir.set()
+                && client.is_writable(dir.set())
         });
         if let Some((new, Role::NewInode)) = second {
             self.term = match client.is_ours(new) {
@@ -320,7 +396,7 @@ impl<'a> Attempt<'a> {
 
     /// Asks all together, unless some are in slower sets. Those go first, because an intent in a quick set would be taken for
     /// abandoned while it waited for them.
-    async fn ask_slowest_first(&self, inodes: &[InodeId]) -> Vec<(InodeId, Result<Ballot>)> {
+    async fn ask_slowest_first(&self, inodes: &[InodeId]) -> Vec<(InodeId, Result<()>)> {
         let mut by_patience = BTreeMap::<_, Vec<InodeId>>::new();
         for set in BTreeSet::from_iter(inodes.iter().map(|inode| inode.set())) {
             let group = by_patience.entry(self.client.allow(INTENT_PATIENCE, set)).or_default();
@@ -356,19 +432,27 @@ impl<'a> Attempt<'a> {
             {
                 Err(Error::Conflict(Conflict::Aborted))
             }
-            answer => answer.map(drop).map_err(Error::nothing_changed),
+            answer => answer.map_err(Error::nothing_changed),
         }
     }
 
     /// Asks the sole decider.
-    async fn ask_directory(&mut self) -> Result<Ballot> {
+    async fn ask_directory(&mut self) -> Result<()> {
         if is_planted!("transaction-02-decide-as-younger-than-the-intents") {
             self.deciders[0].seen =
                 self.deciders[0].seen.max(self.client.seen(self.directory()).unwrap_or(0));
         }
-        let answer = self.ask(self.directory()).await;
+        let mut spot = self.spot.take();
+        let answer = {
+            // The vote joins the directory's queue at its first poll.
+            let mut vote = pin!(self.ask(self.directory()));
+            let early = (&mut vote).now_or_never();
+            spot.iter_mut().for_each(Spot::note_asked);
+            if let Some(answer) = early { answer } else { vote.await }
+        };
+        self.spot = spot;
         match answer {
-            Ok(Ballot::Voted) => _ = self.laid.remove(&self.directory()),
+            Ok(()) => _ = self.laid.remove(&self.directory()),
             _ => self.note_answer(self.directory(), &answer),
         }
         answer
@@ -379,10 +463,7 @@ impl<'a> Attempt<'a> {
         self.note_answer(self.directory(), &of_directory);
         self.note_answer(second.inode, &of_second);
         match (of_directory, of_second) {
-            (Ok(Ballot::Queued(victim)), _) => self.take_turn(victim).await,
-            (Ok(Ballot::Voted), Err(doubt))
-                if doubt.is_unknown() && self.client.is_writable(second.inode.set()) =>
-            {
+            (Ok(()), Err(doubt)) if doubt.is_unknown() && self.client.is_writable(second.inode.set()) => {
                 match unless_planted!(
                     self.find_outcome(second).await,
                     "transaction-outcome-try-again-without-asking",
@@ -393,47 +474,18 @@ impl<'a> Attempt<'a> {
                     Err(_) => Err(doubt),
                 }
             }
-            (one, other) => std::cmp::max_by_key(other, one, weight).map(drop),
+            (one, other) => std::cmp::max_by_key(other, one, weight),
         }
     }
 
-    /// Goes on after the directory has given the transaction a place in the queue, and named its victim.
-    async fn take_turn(&mut self, victim: Option<DirEntry>) -> Result<()> {
-        // The answer may have come from the directory's reply cache, which any writer can fill.
-        let arrival = self.transaction.target.1.to.map(|entry| entry.inode);
-        let is_impossible = |victim: DirEntry| victim.inode.is_directory() || Some(victim.inode) == arrival;
-        if self.turn != Turn::Join || victim.is_some_and(is_impossible) {
-            return Err(self.false_ballot());
-        }
-        self.client.count(|stats| stats.transactions_queued += 1);
-        let guess = std::mem::replace(&mut self.transaction.target.1.from, victim);
-        if let Some(guess) = guess.filter(|guess| self.laid.remove(&guess.inode)) {
-            let (client, tx) = (self.client.clone(), self.tx);
-            self.client
-                .spawn(async move { _ = client.apply(guess.inode, Resolve { tx, committed: false }).await });
-        }
-        (self.turn, self.deciders) = (Turn::Take, vec![self.deciders[0]]);
-        self.find_parts();
-        // The victim is only a forecast, so its refusal may be beside the point.
-        let forecast_refused = |error: Error| match error.may_be_outdated() {
-            true => Error::Conflict(Conflict::Outdated),
-            false => error,
-        };
-        self.ask_first(victim.map(|entry| entry.inode).as_slice()).await.map_err(forecast_refused)?;
-        match self.ask_directory().await? {
-            Ballot::Voted => Ok(()),
-            Ballot::Queued(_) => Err(self.false_ballot()),
-        }
-    }
-
-    fn false_ballot(&self) -> Error {
-        tracing::error!(inode = %self.directory(), "a directory has answered a vote in a way that no leader would");
-        LogError::Damaged(self.directory()).into()
-    }
-
-    async fn ask(&self, inode: InodeId) -> Result<Ballot> {
+    async fn ask(&self, inode: InodeId) -> Result<()> {
         let vote = self.vote_of(inode);
         let client = if vote.decides.is_some() { &self.deciding(inode) } else { self.client };
+        if vote.decides.is_some() && client.errand().is_some() {
+            let mut request = client.request(vote);
+            request.answer = Some(Box::new(Made { tx: self.tx, unshown: self.unshown() }));
+            return client.send(inode, request).await.map(drop);
+        }
         self.interpret(inode, client.apply_under_file_locks(inode, vote).await)
     }
 
@@ -453,12 +505,11 @@ impl<'a> Attempt<'a> {
                 heritage: self.transaction.heritage.clone().filter(|_| is_directory),
                 term: self.term.filter(|_| is_new),
             },
-            turn: if is_directory { self.turn } else { Turn::Pass },
         }
     }
 
     /// What an inode's answer means if the inode is gone.
-    fn interpret(&self, inode: InodeId, answer: Result<Ballot>) -> Result<Ballot> {
+    fn interpret(&self, inode: InodeId, answer: Result<()>) -> Result<()> {
         let edits = &self.parts[&inode][..];
         let (is_victim, is_new) = (matches!(edits, [Edit::Unlink(_)]), matches!(edits, [Edit::Birth(_)]));
         match answer {
@@ -471,7 +522,7 @@ impl<'a> Attempt<'a> {
                         true
                     ) =>
             {
-                Ok(Ballot::Voted)
+                Ok(())
             }
             // The directory may have voted long ago, and have dropped that vote before another call emptied the victim.
             Err(Error::Gone(_)) if is_victim => Err(LogError::Unknown { inode, down: Vec::new() }.into()),
@@ -484,20 +535,18 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Rules 8 and 9.
+    /// Rule 8.
     fn waits_below(&self, voter: InodeId) -> u64 {
         let is_asked_later = |inode: InodeId| inode == self.directory() && self.deciders.len() == 1;
         let mut others = self.parts.iter().filter(|(inode, _)| **inode != voter && !is_asked_later(**inode));
-        if self.turn == Turn::Take {
-            unless_planted!(LINK_RANK + 1, "transaction-09-wait-for-anything-while-queued", u64::MAX)
-        } else if others.any(|(inode, edits)| edits.iter().any(|edit| edit.rules().can_deadlock(*inode))) {
+        if others.any(|(inode, edits)| edits.iter().any(|edit| edit.rules().can_deadlock(*inode))) {
             self.rank
         } else {
             u64::MAX
         }
     }
 
-    fn note_answer(&mut self, inode: InodeId, answer: &Result<Ballot>) {
+    fn note_answer(&mut self, inode: InodeId, answer: &Result<()>) {
         if weight(answer) <= Weight::InDoubt {
             self.laid.insert(inode);
         }
@@ -530,7 +579,7 @@ impl<'a> Attempt<'a> {
             let is_resolved = match committed {
                 Some(committed) => {
                     if is_planted!("transaction-05-use-a-slot-again-too-soon") {
-                        client.coordinator().vote_slots.lock().remove(&intent.slot);
+                        client.coordinator().vote_slots.lock().free(intent.slot);
                     }
                     resolve(&client, intent.tx, laid.iter().copied(), committed).await.is_ok()
                 }
@@ -539,10 +588,10 @@ impl<'a> Attempt<'a> {
             // A later record in the slot would make a far voter suspect that its set has lost a resolve.
             let is_far = laid.iter().any(|inode| far_decider(&intent, *inode).is_some());
             if is_resolved || committed == Some(false) && !is_far {
-                client.coordinator().vote_slots.lock().remove(&intent.slot);
+                client.coordinator().vote_slots.lock().free(intent.slot);
             }
             if !is_resolved && Box::pin(resolve_after_outage(&client, &intent, &laid)).await && is_far {
-                client.coordinator().vote_slots.lock().remove(&intent.slot);
+                client.coordinator().vote_slots.lock().free(intent.slot);
             }
         });
     }
@@ -558,6 +607,7 @@ impl<'a> Attempt<'a> {
             time: self.client.wall(),
             mtime: None,
             patience_ms: self.lessons.patience.as_millis() as u16,
+            host: self.client.host(),
         }
     }
 }
@@ -575,7 +625,7 @@ enum Weight {
     Failure,
 }
 
-fn weight(answer: &Result<Ballot>) -> Weight {
+fn weight(answer: &Result<()>) -> Weight {
     match answer {
         Ok(_) => Weight::Laid,
         Err(error) if error.is_unknown() => Weight::InDoubt,

@@ -11,7 +11,7 @@ use crate::chronicle::Chronicle;
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
 use crate::ledger::BORROWED_MAX;
-use crate::ledger::PAGE_RECEIPTS_MAX;
+use crate::ledger::{OWN_RECEIPTS_MAX, PAGE_RECEIPTS_MAX};
 use crate::message::{
     BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
@@ -91,6 +91,12 @@ impl Validator {
             ) => sender
                 .needs(Role::Admin)
                 .and_then(|()| ensure(sender.role == Role::Admin, "a server may neither salvage nor evict")),
+            Request::Query(_, Query::Arrears(own))
+                if (1..=OWN_RECEIPTS_MAX).contains(&own.len())
+                    && own.iter().all(|it| self.own(it.client).is_ok()) =>
+            {
+                Ok(())
+            }
             Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
             Request::BulkFetch(BulkFetch { client, inode, serial: _, at: _, stripes: wanted }) => self
                 .own(*client)
@@ -102,8 +108,18 @@ impl Validator {
 
     /// The server compares the volume, the server and the serial with what it knows.
     fn hello(&mut self, hello: &Hello) -> Checked {
-        let Hello { volume: _, server: _, client, serial: _, host, name, read_only, release: _, borrowed } =
-            hello;
+        let Hello {
+            volume: _,
+            server: _,
+            client,
+            serial: _,
+            host,
+            name,
+            read_only,
+            release: _,
+            borrowed,
+            is_home: _,
+        } = hello;
         count("the number of borrowed receipts", borrowed.len(), BORROWED_MAX)?;
         ensure(self.client.is_none(), "a connection has only one hello")?;
         self.own(*client)?;

@@ -155,6 +155,7 @@ impl Lockstep {
                     read_only: false,
                     release: Default::default(),
                     borrowed: Vec::new(),
+                    is_home: false,
                 };
                 let greeting = Greeting {
                     boot: BootId(1),
@@ -345,6 +346,12 @@ impl Lockstep {
     /// The counts of the clients inside all six servers.
     pub(crate) fn of_homes(&self) -> sixfold_log::Stats {
         self.servers.iter().fold(Default::default(), |sum, server| sum + server.stats().client.log)
+    }
+
+    /// How many transactions anybody has aborted for another.
+    pub(crate) fn count_aborts(&self) -> u64 {
+        let of_servers = self.servers.iter().map(|server| server.stats().client);
+        self.clients.iter().map(Client::stats).chain(of_servers).map(|it| it.transactions_aborted).sum()
     }
 
     pub(crate) fn index_writes(&self) -> u64 {

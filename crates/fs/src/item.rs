@@ -67,6 +67,8 @@ pub enum Family {
     KeptReply,
     /// On a set's counter, the tokens of the locks that deleted files still had.
     KeptToken,
+    /// On set 0's counter, the [catalog](crate::snapshots::Catalog) of snapshots.
+    Catalog = 0x80,
 }
 
 impl Family {

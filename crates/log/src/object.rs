@@ -196,7 +196,7 @@ impl<'a, S: StateMachine> Object<'a, S> {
 
     /// Deletes the object for good, with its items, its data and its reply cache.
     pub fn delete(&mut self) {
-        self.cache.metadata = Metadata::deleted();
+        self.cache.metadata = Metadata { tag: self.cache.metadata.tag, ..Metadata::deleted() };
         *self.state_mut() = S::load(self.id, &self.cache.metadata);
     }
 

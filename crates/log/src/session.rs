@@ -29,6 +29,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use sixfold_protocol::admission::Admission;
+use sixfold_protocol::id::Era;
 use sixfold_protocol::level::{Level, Stage};
 use sixfold_protocol::message::{Participation, Space};
 use sixfold_protocol::timing::{CLIENT_PAUSE_MIN, CUT_OFF_AFTER, surely_within};
@@ -107,6 +108,8 @@ pub(crate) struct Session {
     /// When the latest ping went out.
     pinged_at: Instant,
     participation: Participation,
+    /// The latest era that the server has announced.
+    era: Era,
     /// The run of the server, once it has told this connection.
     boot: Option<BootId>,
     /// Too many stores of its set lack what this client has seen.
@@ -290,6 +293,13 @@ impl Sessions {
             "upgrade-write-at-the-releases-level",
             newest
         )
+    }
+
+    /// The era of the entries that this client sends to a set. One server alone may be unable to tell the others of its era.
+    pub(crate) fn era(&self, set: SetId) -> Era {
+        let mut eras: [Era; SET_SIZE] = std::array::from_fn(|slot| self[set.server(slot)].era);
+        eras.sort_unstable();
+        eras[SET_SIZE - 2]
     }
 
     pub(crate) fn grow(&mut self, sets: usize) {

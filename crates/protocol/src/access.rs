@@ -62,7 +62,7 @@ impl Query {
             {
                 Role::Client
             }
-            Self::Health | Self::Report(_) => Role::ReadOnly,
+            Self::Health | Self::Report(_) | Self::Frozen(..) | Self::ReadFrozen(..) => Role::ReadOnly,
             Self::Greet(_)
             | Self::Testimony
             | Self::Ledger(_)
@@ -83,6 +83,8 @@ impl Query {
             | Self::Inventory(_)
             | Self::Inspect(_)
             | Self::Copy(..)
+            | Self::Eras(_)
+            | Self::Cut(..)
             | Self::RecoveryEntry(_)
             | Self::Activity
             | Self::Claims(_)

@@ -23,6 +23,7 @@ use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
 use crate::reference::{Audiences, Change, Flags, Notice, Notified};
 use crate::relay::{Offer, Question, Signed};
+use crate::snapshot::Eras;
 use crate::{
     BootId, ClientId, FRAGMENT, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId,
     unless_planted,
@@ -407,6 +408,8 @@ pub enum Reply {
     Receiving,
     /// Where the store comes from. Sent before the welcome, and again when there is news.
     Lineage(Box<Lineage>),
+    /// What the server knows of the eras. Sent before the welcome unless that is nothing, and when it changes.
+    Eras(Eras),
     /// The peer that this server finds much slower than the rest, if any. Sent when that changes, and to a new session if
     /// there is one.
     Lagging(Option<ServerId>),
@@ -474,6 +477,8 @@ pub enum InodeReply {
     /// The grant is void, and nothing more will be accepted under it. The lease ran out while another
     /// client waited, or the grant was released while a log entry still waited for the one before it.
     Revoked(GrantId),
+    /// This log entry is refused, because a cut has ended its era. The grant still stands.
+    EraEnded(Version),
     /// The release has been carried out.
     Released,
     /// The promise for a recovery's epoch.

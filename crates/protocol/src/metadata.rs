@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::id::{Era, ProjectId};
 use crate::item::Key;
 use crate::level::Level;
-use crate::{ClientId, InodeId};
+use crate::{ClientId, InodeId, Version};
 
 /// Everything about an object but its items and stripes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,17 +37,27 @@ pub struct Metadata {
 }
 
 /// When an object was written, and on whose account. Below [`Level::TAGS`] it is the default, which takes
-/// no bytes. No level has snapshots or quotas yet, so eras and projects must be 0.
+/// no bytes. No level has quotas yet, so projects must be 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tag {
     /// The highest level at which it has been changed. Its state and items need no later one to be read.
     pub level: Level,
-    /// The era of its last change.
+    /// The [era](crate::snapshot) of its last change.
     pub era: Era,
-    /// The era in which it was made.
+    /// The era of its first log entry. Every later snapshot has some version of it.
     pub born: Era,
     /// The project that its room counts against.
     pub project: ProjectId,
+}
+
+impl Tag {
+    /// Marks the log entry that builds on the version `prev` as one of this era.
+    pub fn enter(&mut self, era: Era, prev: Version) {
+        self.era = era;
+        if prev == Version::ZERO {
+            self.born = era;
+        }
+    }
 }
 
 impl Metadata {

@@ -12,11 +12,13 @@ use crate::audit::{Arrears, DebtsOf};
 use crate::chronicle::Stint;
 use crate::entry::{LogEntry, ReplicaState};
 use crate::generation::{Greeting, Loss};
+use crate::id::Era;
 use crate::inventory::{Page, Scope};
 use crate::ledger::{Lane, LedgerPage};
 use crate::message::{Data, Participation, Space, Surrender, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
 use crate::salvage::{KeptCopy, Plan, Step};
+use crate::snapshot::{Cut, Eras, Frozen};
 use crate::timing::{HANGS_AFTER, OPEN_REPORTED_WITHIN};
 use crate::{BootId, ClientId, GroupId, InodeId, Instant, OpId, ServerId, SetId, Version};
 
@@ -102,6 +104,14 @@ pub enum Query {
     Inspect(Vec<InodeId>),
     /// Reads part of an inode at a version that will never be dropped, or at a later one that is committed.
     Copy(InodeId, Version, Want),
+    /// Tells the server which eras are dead, and asks what it knows.
+    Eras(Eras),
+    /// Takes a step of the cut that ends this era.
+    Cut(Era, Cut),
+    /// Asks which version of an inode the snapshot of this era has.
+    Frozen(InodeId, Era),
+    /// Reads part of an inode at exactly this version, which may be kept for a snapshot. The answer is [`Answer::Copied`].
+    ReadFrozen(InodeId, Version, Want),
     /// Asks for the recovery entry that the server has prepared on an inode.
     RecoveryEntry(InodeId),
     /// Keeps this for operators to see, in place of the client's last report.
@@ -153,6 +163,10 @@ pub enum Answer {
     Inspected(Vec<Inspected>),
     /// To [`Query::Copy`]: the version that was read, and the data.
     Copied(Version, Data),
+    /// To [`Query::Eras`].
+    Eras(Eras),
+    /// To [`Query::Frozen`].
+    Frozen(Box<Frozen>),
     /// To [`Query::RecoveryEntry`].
     RecoveryEntry(Arc<LogEntry>),
     /// To [`Query::Activity`].
@@ -189,6 +203,8 @@ pub struct Inspected {
     pub metadata: Metadata,
     /// The metadata at `replica_state.last`, if that is a recovery entry.
     pub recovery_entry_metadata: Option<Metadata>,
+    /// The server keeps earlier versions for snapshots.
+    pub has_history: bool,
     /// Some client has the inode open, or the server has not been up long enough to know.
     pub referenced: bool,
     /// Every present client has sent a ping within this time, and was not then in a slow search for a file to open.

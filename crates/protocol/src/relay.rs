@@ -8,8 +8,10 @@ use std::fmt::Debug;
 use bytes::Bytes;
 use serde::Deserialize;
 
+use crate::id::Era;
 use crate::message::{Data, Want};
 use crate::query::Inspected;
+use crate::snapshot::Frozen;
 use crate::wire::Encoded;
 use crate::{BootId, GrantId, InodeId, SET_SIZE, ServerId, Version};
 
@@ -40,6 +42,10 @@ pub enum Subject {
     State,
     /// A part of exactly this version of the inode.
     Data(Version, Want),
+    /// The version of the inode that the snapshot of this era has.
+    Frozen(Era),
+    /// Like `Data`, but the version may be one that is kept for a snapshot.
+    FrozenData(Version, Want),
     /// How much the peer knows of revoked credentials. The inode does not matter.
     Revocations,
 }
@@ -51,6 +57,8 @@ pub enum Finding {
     State(Box<Inspected>),
     /// What it has read.
     Data(Data),
+    /// What it has of the inode in a snapshot.
+    Frozen(Box<Frozen>),
     /// How much it knows of revoked credentials.
     Revocations {
         /// The peer.
@@ -89,7 +97,7 @@ pub trait Signer: Debug + Send + Sync {
 impl Question {
     /// As [`Want::credit`].
     pub fn credit(&self) -> Option<usize> {
-        if let Subject::Data(_, want) = &self.subject { want.credit() } else { None }
+        if let Subject::Data(_, want) | Subject::FrozenData(_, want) = &self.subject { want.credit() } else { None }
     }
 
     /// Answers the question about an inode.

@@ -12,6 +12,7 @@
 mod buffer;
 mod rules;
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
@@ -30,7 +31,7 @@ use sixfold_store::{Position, Replica, Store, WalRecord};
 pub(crate) use self::buffer::Buffer;
 use self::rules::{Obstacle, PREPARED_MAX};
 use crate::context::Context;
-use crate::heal::Backlog;
+use crate::heal::{Backlog, Chores};
 use crate::locks::LockTable;
 use crate::room::frees_space;
 use crate::stalls::{Stalls, Wait, is_slow};
@@ -55,6 +56,7 @@ pub(crate) struct Acceptor {
     /// By credential, the inodes that had no log entry when they were promised, oldest first.
     bare_promises: HashMap<CredentialPrefix, VecDeque<InodeId>>,
     has_warned_of_unsettled: bool,
+    pub chores: Chores,
 }
 
 struct Unsynced {
@@ -169,6 +171,12 @@ impl Acceptor {
         Ok(())
     }
 
+    /// Looks at every buffer again, because the era that the server accepts has changed.
+    pub(crate) fn take_all_buffered(&mut self, cx: &mut Context, locks: &mut LockTable) -> Result<()> {
+        let inodes = Vec::from_iter(self.buffers.keys().copied());
+        inodes.into_iter().try_for_each(|inode| self.take_buffered(cx, locks, inode))
+    }
+
     /// Moves the committed version on by one step, if it can: to an entry that is prepared here, or else to one that is
     /// buffered or [adopted](rules::adopted_entry). A committed entry needs no grant, and nobody waits for it to be synced.
     fn apply_committed(
@@ -187,7 +195,8 @@ impl Acceptor {
         let learnable = || {
             let adopted = buffer.committed().take(PREPARED_MAX).filter(|_| is_confirmed);
             let adopted = adopted.filter_map(|version| rules::adopted_entry(copy, version)).take(1);
-            let mut entries = buffer.get(oldest).cloned().into_iter().chain(adopted);
+            let buffered = buffer.get(oldest).filter(|entry| cx.gate.may_learn(entry.change.metadata.tag.era));
+            let mut entries = buffered.cloned().into_iter().chain(adopted);
             entries.find(|entry| rules::builds_on(entry, before, is_confirmed))
         };
         let record = if let Some(version) = newest_held {
@@ -217,12 +226,19 @@ impl Acceptor {
         if obstacle == Some(Obstacle::NoRoom) {
             self.starved.insert(inode);
         }
-        if obstacle.is_some() {
+        if obstacle.is_some_and(|obstacle| obstacle != Obstacle::EraEnded) {
             return Ok(false);
         }
         buffer.remove(entry.version);
         locks.count_unaccepted(inode, grant_of(cx, &entry), -1);
-        self.accept(cx, link, inode, entry)?;
+        if obstacle.is_none() {
+            return self.accept(cx, link, inode, entry).map(|()| true);
+        }
+        cx.stats.entries_cut_off += 1;
+        cx.outbox.reply_about(link, inode, InodeReply::EraEnded(entry.version));
+        if entry.is_recovery_entry() {
+            self.chores.want_recovery(inode);
+        }
         Ok(true)
     }
 
@@ -254,6 +270,14 @@ impl Acceptor {
         inode: InodeId,
         entry: &LogEntry,
     ) -> Result<Option<Obstacle>> {
+        match cx.gate.place_of(entry.change.metadata.tag.era) {
+            Ordering::Greater => return Ok(Some(Obstacle::Era)),
+            // What a recovery keeps of an ended era is part of a snapshot, so only a server may say what that is.
+            Ordering::Less if !(entry.is_recovery_entry() && cx.sessions.host(link).is_some()) => {
+                unless_planted!(return Ok(Some(Obstacle::EraEnded)), "snapshot-accept-an-ended-era")
+            }
+            _ => {}
+        }
         let state = cx.replica_state(inode)?;
         match rules::may_prepare(entry, state, cx.store.replica(inode)?) {
             Ok(()) => self.lack_of_room(cx, link, inode, entry),
@@ -279,7 +303,7 @@ impl Acceptor {
                 continue;
             };
             match self.obstacle(cx, link, inode, entry)? {
-                room @ (None | Some(Obstacle::NoRoom | Obstacle::TooMuchUnsettled)) => {
+                room @ (None | Some(Obstacle::NoRoom | Obstacle::TooMuchUnsettled | Obstacle::EraEnded)) => {
                     return Ok(Some((link, entry.clone(), room)));
                 }
                 Some(obstacle) => _ = first.get_or_insert((link, entry, obstacle)),

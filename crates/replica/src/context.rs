@@ -7,6 +7,7 @@ use sixfold_protocol::relay::Signer;
 use sixfold_protocol::{InodeId, Instant};
 use sixfold_store::Store;
 
+use crate::era_gate::EraGate;
 use crate::peering::Peering;
 use crate::room::Room;
 use crate::sessions::Sessions;
@@ -16,6 +17,7 @@ use crate::{Result, Stats, invariants};
 pub(crate) struct Context<'a> {
     pub now: Instant,
     pub peering: &'a Peering,
+    pub gate: &'a EraGate,
     pub sessions: &'a Sessions,
     pub signer: &'a dyn Signer,
     pub store: &'a mut Store,

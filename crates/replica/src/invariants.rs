@@ -53,6 +53,11 @@ pub(crate) fn is_allowed(record: &WalRecord, copy: &Replica) -> bool {
             partial || last == Default::default() || items.is_empty() && holes.is_empty()
         }
         WalRecord::Erase => copy.is_tombstone() || copy.quarantined.is_some(),
+        WalRecord::Keep(keep) => {
+            let era = keep.metadata.tag.era;
+            let follows = copy.history.kept.last().is_none_or(|last| last.eras.end <= era);
+            follows && era < keep.until && (partial || committed == keep.version)
+        }
         WalRecord::SetAside(_) => copy.replica_state == ReplicaState::default(),
         WalRecord::Partial
         | WalRecord::Whole(..)
@@ -61,6 +66,9 @@ pub(crate) fn is_allowed(record: &WalRecord, copy: &Replica) -> bool {
         | WalRecord::Forget
         | WalRecord::Restore
         | WalRecord::Note(_)
+        | WalRecord::Eras(_)
+        | WalRecord::Unkeep(_)
+        | WalRecord::Mend(_)
         | WalRecord::Discard => true,
     }
 }

@@ -11,7 +11,9 @@
 mod acceptor;
 mod audit;
 mod context;
+mod era_gate;
 mod evictions;
+mod frozen;
 mod heal;
 mod invariants;
 mod jobs;
@@ -102,6 +104,8 @@ pub struct Stats {
     pub entries_accepted: u64,
     /// Log entries taken without a grant, on hearing that they were committed.
     pub entries_learned: u64,
+    /// Log entries refused because a snapshot's cut had ended their era.
+    pub entries_cut_off: u64,
     /// Inodes copied from the other servers.
     pub repaired_inodes: u64,
     /// Bytes copied from the other servers.
@@ -195,6 +199,11 @@ impl ReplicaServer {
     /// Notes that a peer has answered the ping that was `sent` then, and what its ticket clock showed.
     pub fn handle_pong(&mut self, peer: ServerId, sent: Instant, ticket: Ticket) {
         self.node.lock().handle_pong(peer, sent, ticket);
+    }
+
+    /// Takes what another server has said of the eras.
+    pub fn handle_eras(&mut self, peer: ServerId, eras: &sixfold_protocol::snapshot::Eras) {
+        self.unless_failed(|node| node.handle_peers_eras(peer, eras));
     }
 
     /// Notes how long this server's own pings to its set have lately been queued, and how much time its home has `missed`.

@@ -10,6 +10,7 @@ macro_rules! context {
         $crate::context::Context {
             now: $node.now,
             peering: &$node.peering,
+            gate: &$node.gate,
             sessions: &$node.sessions,
             signer: &*$node.signer,
             store: &mut $node.store,
@@ -22,6 +23,7 @@ macro_rules! context {
 
 mod answers;
 mod clients;
+mod eras;
 mod local;
 mod voting;
 
@@ -44,6 +46,7 @@ use sixfold_store::{Store, StoreError};
 pub(crate) use self::local::Local;
 use crate::audit::Audit;
 use crate::context::Outbox;
+use crate::era_gate::EraGate;
 use crate::evictions::Evictions;
 use crate::jobs::{Done, Job};
 use crate::laggards::Findings;
@@ -69,6 +72,7 @@ pub(crate) struct ServerState {
     disk_tested_until: Instant,
     store: Store,
     peering: Peering,
+    gate: EraGate,
     /// What clients were last told.
     lineage: Lineage,
     admission: Admission,
@@ -117,6 +121,7 @@ impl ServerState {
             informed: Informed::default(),
             sessions: Sessions::new(volume, id, now).of_first_run(peering.has_never_run()),
             peering,
+            gate: EraGate::new(store.ledger().eras().newest),
             store,
             evictions: Evictions::new(limits.evictions),
             stage,
@@ -330,6 +335,7 @@ impl ServerState {
     fn tick(&mut self) -> Result<()> {
         self.ticked_at = self.now;
         self.store.tick(self.now);
+        self.end_pause_if_due()?;
         self.room.note_change();
         self.roll_call.tick(&mut context!(self));
         if self.peering.end_loss_if_synced(&self.store) {

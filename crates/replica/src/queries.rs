@@ -3,8 +3,9 @@
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::{Answer, BUCKETS, Inspected, Query};
+use sixfold_protocol::snapshot::Cut;
 use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
-use sixfold_protocol::{InodeId, unless_planted};
+use sixfold_protocol::{InodeId, SetId, unless_planted};
 use sixfold_store::{InventoryRows, Store};
 
 use crate::context::Context;
@@ -12,11 +13,14 @@ use crate::sync_point::SyncPoint;
 use crate::{Result, invariants};
 
 /// What must be synced before a query's answer may leave.
-pub(crate) fn shown_by(query: &Query, store: &Store) -> SyncPoint {
+pub(crate) fn shown_by(query: &Query, store: &Store, set: SetId) -> SyncPoint {
     match query {
         Query::Compare(_) => SyncPoint::all(store),
         Query::Inspect(inodes) => SyncPoint::of(store, inodes),
         Query::RecoveryEntry(inode) => SyncPoint::of(store, &[*inode]),
+        // The announcement of an era is logged under the counter's id.
+        Query::Cut(_, Cut::Close) => SyncPoint::of(store, &[InodeId::counter(set)]),
+        Query::Frozen(inode, _) => SyncPoint::of(store, &[*inode, InodeId::counter(set)]),
         // A copy or an inventory is held back once it has been read, and the rest show no copy.
         _ => SyncPoint::default(),
     }
@@ -70,6 +74,7 @@ pub(crate) fn inspect(cx: &mut Context, asker: Option<LinkId>, inode: InodeId) -
     let copy = cx.store.replica(inode)?;
     invariants::check_copy(inode, copy);
     let (replica_state, metadata) = (copy.replica_state, copy.metadata.clone());
+    let has_history = !copy.history.kept.is_empty();
     let recovery_entry_metadata = copy.recovery_entry().map(|entry| entry.change.metadata.clone());
     let locks = if metadata.is_locked {
         cx.store
@@ -89,6 +94,7 @@ pub(crate) fn inspect(cx: &mut Context, asker: Option<LinkId>, inode: InodeId) -
         voter: cx.peering.votes_on(inode).then_some(cx.peering.boot()),
         metadata,
         recovery_entry_metadata,
+        has_history,
         referenced: unless_planted!(cx.sessions.may_be_referenced(inode, cx.now), "delete-open-files", false),
         report_lag: cx.sessions.report_lag(cx.now),
         absent: if cx.sessions.knows_all_clients(excuses_end, cx.now) { unheard.clone() } else { Vec::new() },

@@ -17,12 +17,12 @@ use sixfold_protocol::message::{BulkFetch, Data, InodeReply, Reply, Want};
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::relay::{Finding, Question, Subject};
 use sixfold_protocol::{ClientId, InodeId, Instant, Version, wire};
-use sixfold_store::Deferred;
+use sixfold_store::{At, Deferred};
 
 use crate::context::Context;
 use crate::jobs::JobQueue;
 use crate::sync_point::SyncPoint;
-use crate::{Limits, Result, invariants, queries};
+use crate::{Limits, Result, frozen, invariants, queries};
 
 /// Bounds the work for answers that wait while the disk is stuck. [`Limits::answer_bytes`] bounds their memory.
 const HELD_ANSWERS_MAX: usize = 512;
@@ -74,11 +74,21 @@ enum Purpose {
     Fetch,
     /// A peer is asking, for a repair.
     Copy,
+    /// The version is a snapshot's.
+    Frozen,
     /// A leader is asking for a peer.
     Relay(Box<Question>),
 }
 
 impl ReadRequest {
+    fn names(&self) -> At {
+        match &self.purpose {
+            Purpose::Frozen => At::Frozen(self.at),
+            Purpose::Relay(question) if matches!(question.subject, Subject::FrozenData(..)) => At::Frozen(self.at),
+            Purpose::Fetch | Purpose::Copy | Purpose::Relay(_) => At::Held(self.at),
+        }
+    }
+
     pub(crate) fn explain_wait(&self, cx: &Context, waited: Duration) -> String {
         let session = cx.sessions.links_of(self.client).pop().unwrap_or(self.link);
         let (client, inode) = (cx.sessions.name(session), self.inode);
@@ -138,6 +148,22 @@ impl Reads {
         self.read(cx, ReadRequest { link, client, serial, inode, at, purpose: Purpose::Copy }, want)
     }
 
+    /// Reads at exactly a version, which may be a kept one.
+    pub(crate) fn read_frozen(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        serial: u64,
+        inode: InodeId,
+        at: Version,
+        want: Want,
+    ) -> Result<()> {
+        let client = cx.sessions.client(link);
+        // A query spends no credit.
+        *self.answer_bytes.entry(client.credential()).or_default() += want.credit().unwrap_or(0);
+        self.read(cx, ReadRequest { link, client, serial, inode, at, purpose: Purpose::Frozen }, want)
+    }
+
     /// Signs the answer to a peer's question, which a client has brought.
     pub(crate) fn attest(
         &mut self,
@@ -150,7 +176,7 @@ impl Reads {
         let client = cx.sessions.client(link);
         let reply = |signed| Reply::Inode(inode, InodeReply::Attested(serial, signed));
         let (finding, shown) = match question.subject.clone() {
-            Subject::Data(at, want) => {
+            Subject::Data(at, want) | Subject::FrozenData(at, want) => {
                 return self.read(
                     cx,
                     ReadRequest { link, client, serial, inode, at, purpose: Purpose::Relay(question) },
@@ -162,6 +188,10 @@ impl Reads {
                 let state =
                     cx.peering.knows_revocations().then(|| queries::inspect(cx, None, inode)).transpose()?;
                 (state.map(|state| Finding::State(Box::new(state))), SyncPoint::of(cx.store, &[inode]))
+            }
+            Subject::Frozen(era) => {
+                let found = frozen::find(cx, inode, era)?.filter(|_| cx.peering.knows_revocations());
+                (found.map(|found| Finding::Frozen(Box::new(found))), SyncPoint::of(cx.store, &[inode]))
             }
             Subject::Revocations => {
                 let (server, version, votes) =
@@ -176,7 +206,7 @@ impl Reads {
     }
 
     fn read(&mut self, cx: &mut Context, reader: ReadRequest, want: Want) -> Result<()> {
-        let (inode, at, credential) = (reader.inode, reader.at, reader.client.credential());
+        let (inode, at, credential) = (reader.inode, reader.names(), reader.client.credential());
         let (mut queue, is_page) = (JobQueue::Other, matches!(want, Want::Items(_)));
         let read = match want {
             _ if !self.may_answer(credential) || !cx.peering.knows_revocations() => None,
@@ -263,7 +293,7 @@ impl Reads {
         }
         match reader.purpose {
             Purpose::Fetch => cx.outbox.reply_about(link, inode, InodeReply::Fetched(serial, data)),
-            Purpose::Copy => {
+            Purpose::Copy | Purpose::Frozen => {
                 let answer = data.map_or(Answer::Unable, |data| Answer::Copied(at, data));
                 self.send_when_synced(cx, link, serial, answer, SyncPoint::of(cx.store, &[inode]));
             }

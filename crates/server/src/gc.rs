@@ -17,7 +17,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use sixfold_fs::Client;
 use sixfold_fs::inode::{InodeState, Life};
-use sixfold_fs::ops::{Hold, LapseFileLocks};
+use sixfold_fs::ops::{Hold, LapseFileLocks, StatSettled};
 use sixfold_fs::transaction::{conclude, resolve_abandoned_if};
 use sixfold_log::recovery::is_in_sync;
 use sixfold_protocol::query::{Answer, Inspected, Query};
@@ -203,6 +203,10 @@ impl Collector for GarbageCollector {
 
     fn may_delete(&self, Abandoned { inode, then, now, .. }: &Abandoned) -> bool {
         !now.referenced && stays_nameless(&state(*inode, then), &state(*inode, now))
+    }
+
+    fn settle(&self, inode: InodeId) -> BoxFuture<'_, ()> {
+        self.client.apply(inode, StatSettled).map(drop).boxed()
     }
 
     fn finish<'a>(&'a self, abandoned: &'a Abandoned, views: &'a [View]) -> BoxFuture<'a, u64> {

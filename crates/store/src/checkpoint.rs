@@ -23,6 +23,7 @@ use crate::format::{
     self,
     row::{self, Kind},
 };
+use crate::kept::Mover;
 use crate::ledger::LedgerChanges;
 use crate::lock_keys;
 use crate::lookup::Lookups;
@@ -151,6 +152,12 @@ impl Checkpoint {
         };
         for ((inode, delta), changed) in self.memtable.deltas().zip(&self.changed) {
             writes.add_inode(inode, changed);
+            let layers = changed.state.layers();
+            if !(layers.is_empty() && delta.stages().is_empty()) {
+                lock_keys::update_in_stages(storage, inode, delta, &mut writes.batch)?;
+                Mover { writes: &mut writes, inode }.run(delta, &layers)?;
+                continue;
+            }
             writes.add_items(inode, delta)?;
             lock_keys::update(storage, inode, delta, &mut writes.batch)?;
             writes.add_spans(inode, delta)?;
@@ -197,9 +204,9 @@ pub(crate) fn span_rows(inode: InodeId, span: &Span) -> impl Iterator<Item = (Ve
 }
 
 /// What a checkpoint is about to write.
-struct Writes<'a> {
-    storage: &'a Storage,
-    batch: Batch,
+pub(crate) struct Writes<'a> {
+    pub storage: &'a Storage,
+    pub batch: Batch,
     pack: Pack,
     dead: Dead,
     segments: SegmentChanges,
@@ -276,17 +283,26 @@ impl Writes<'_> {
         }
         let cleared = (delta.older() == Older::Cleared).then(|| Span::hole(0..u64::MAX));
         for span in cleared.into_iter().chain(delta.spans().iter()) {
-            let span = self.pack.add(inode, span);
-            self.segments.add(&span);
-            spans.cover(span, |hidden| {
-                self.segments.remove(hidden.clone());
-                self.dead.insert(hidden);
-            });
+            let span = self.place(inode, span);
+            spans.cover(span, |hidden| self.free(hidden));
         }
         for span in spans.iter().filter(|span| span.place != Place::Hole) {
             self.batch.extend(span_rows(inode, &span));
         }
         Ok(())
+    }
+
+    /// Returns a span that is new to the index as it will be stored.
+    pub(crate) fn place(&mut self, inode: InodeId, span: Span) -> Span {
+        let span = self.pack.add(inode, span);
+        self.segments.add(&span);
+        span
+    }
+
+    /// Notes that no row refers to these addresses any more.
+    pub(crate) fn free(&mut self, addresses: Range<u64>) {
+        self.segments.remove(addresses.clone());
+        self.dead.insert(addresses);
     }
 
     /// The spans in the index that a delta overlaps. One may come twice. A hole may hide any number, so those beyond

@@ -11,14 +11,14 @@ use std::sync::Arc;
 use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenReader, forms};
 use sixfold_protocol::{
     FRAGMENT, STRIPE, admission, chronicle, entry, generation, id, item, ledger, level, metadata, runs,
-    salvage,
+    salvage, snapshot,
 };
 
 use crate::disk::Disk;
 use crate::error::Result;
 use crate::span::Place;
 use crate::{
-    Identity, Options, checkpoint, migrate, record, replicas, run_ends, segments, span, state, superblock,
+    Identity, Options, checkpoint, kept, migrate, record, replicas, run_ends, segments, span, state, superblock,
     wal_batch,
 };
 
@@ -75,6 +75,7 @@ forms! {
         3 Promise(0 epoch: u64), 4 Partial, 5 Patch(0 patch: Patch), 6 Whole(0 version: Version, 1 metadata: Metadata),
         7 Quarantine, 8 Restore, 9 Erase, 10 Discard, 11 WriteOff, 12 Forget,
         20 Note(0 page: LedgerPage), 30 SetAside(0 aside: Aside),
+        40 Keep(0 keep: Box<Keep>), 41 Unkeep(0 eras: Range<Era>), 42 Mend(0 fragments: FragmentRange), 43 Eras(0 eras: Eras),
     }
     struct Aside for record::Aside {
         0 inode: InodeId, 1 replaced_by: Version, 2 outvoted_by: Option<[bool; 6]>, 3 is_disputed: Sparse<bool>,
@@ -93,8 +94,13 @@ forms! {
     }
     struct Replica for record::Replica {
         0 replica_state: ReplicaState, 1 metadata: Metadata, 2 prepared: Vec<Shared<LogEntry>>,
-        3 superseded: Vec<Shared<LogEntry>>, 4 quarantined: Option<ReplicaState>,
+        3 superseded: Vec<Shared<LogEntry>>, 4 quarantined: Option<ReplicaState>, 5 history: Sparse<KeptVersions>,
     }
+    struct KeptVersions for kept::History { 0 kept: Vec<Kept>, 1 layers_made: u32 }
+    struct Kept for kept::Kept { 0 version: Version, 1 eras: Range<Era>, 2 layer: u32 }
+    pub(crate) struct Keep for kept::Keep { 0 inode: InodeId, 1 version: Version, 2 metadata: Metadata, 3 until: Era }
+    pub(crate) struct LayerSpan for kept::LayerSpan { 0 stripes: Range<u64>, 1 span: Option<Span> }
+    pub(crate) struct Eras for snapshot::Eras { 0 newest: Era, 1 decided: Era, 2 live: Set<Era> }
     struct ReplicaState for entry::ReplicaState {
         0 committed: Version, 1 last: Version, 2 recovery_entry: bool, 3 promised: u64, 4 partial: bool,
     }
@@ -163,6 +169,9 @@ forms! {
 
 /// The row that lists the keys of an inode's advisory locks.
 pub(crate) type LockKeys = Set<Key>;
+
+/// The row of an item in a layer.
+pub(crate) type KeptItem = Option<Blob>;
 
 /// The row of another set's marks.
 pub(crate) type MarksRow = (SetId, Marks);

@@ -13,6 +13,7 @@ use sixfold_protocol::audit::Arrears;
 use sixfold_protocol::chronicle::Stint;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::ledger::{LANES, Lane, LedgerPage, PAGE_RECEIPTS_MAX};
+use sixfold_protocol::snapshot::Eras;
 use sixfold_protocol::{ClientId, OpId, ServerId, SetId};
 
 use crate::WalRecord;
@@ -37,6 +38,7 @@ pub struct Ledger {
     since_asked: Dependencies,
     debts: DebtBook,
     annals: Annals,
+    eras: Eras,
 }
 
 /// The ledger's share of a checkpoint.
@@ -46,6 +48,7 @@ pub(crate) struct LedgerChanges {
     marks: Vec<(SetId, Marks)>,
     debts: FrozenDebts,
     stints: Vec<(u16, Stint)>,
+    eras: Eras,
 }
 
 impl Ledger {
@@ -53,11 +56,16 @@ impl Ledger {
         let marks = storage.values::<format::MarksRow>(row::all(row::Kind::Marks)).collect::<Result<_>>()?;
         let (receipts, frozen, changed_marks, since_asked) = Default::default();
         let (debts, annals) = (DebtBook::new(storage.clone()), Annals::open(&storage)?);
-        Ok(Self { storage, receipts, frozen, marks, changed_marks, since_asked, debts, annals })
+        let eras = storage.get::<format::Eras>(&row::eras())?.unwrap_or_default();
+        Ok(Self { storage, receipts, frozen, marks, changed_marks, since_asked, debts, annals, eras })
     }
 
     /// Takes what a record has for the ledger. Returns the record, if it concerns an inode too.
     pub(crate) fn apply(&mut self, record: WalRecord) -> Option<WalRecord> {
+        if let WalRecord::Eras(eras) = record {
+            self.eras = eras;
+            return None;
+        }
         if let WalRecord::Note(page) = &record {
             self.add_receipts(&page.receipts);
             for (set, marks) in &page.marks {
@@ -88,6 +96,11 @@ impl Ledger {
     fn marks_mut(&mut self, set: SetId) -> &mut Marks {
         self.changed_marks.insert(set);
         self.marks.entry(set).or_default()
+    }
+
+    /// What the store knows of the eras.
+    pub fn eras(&self) -> &Eras {
+        &self.eras
     }
 
     /// What the sets owe.
@@ -187,6 +200,7 @@ impl Ledger {
             receipts: std::mem::take(&mut self.receipts),
             debts: self.debts.freeze(),
             stints: self.annals.take_new(),
+            eras: self.eras.clone(),
         });
         self.frozen.clone()
     }
@@ -240,6 +254,9 @@ impl LedgerChanges {
         }
         for row @ (slot, stint) in &self.stints {
             batch.insert(row::stint(*slot, stint.number), Some(format::StintRow::to_bytes(row)));
+        }
+        if self.eras != Eras::default() {
+            batch.insert(row::eras(), Some(format::Eras::to_bytes(&self.eras)));
         }
         self.debts.write(storage, batch)
     }

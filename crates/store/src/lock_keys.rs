@@ -48,6 +48,17 @@ pub(crate) fn update(storage: &Storage, inode: InodeId, delta: &Delta, batch: &m
     Ok(())
 }
 
+/// The same for a delta that may have stages.
+pub(crate) fn update_in_stages(storage: &Storage, inode: InodeId, delta: &Delta, batch: &mut Batch) -> Result<()> {
+    let stored = read(storage, inode, &[], true)?;
+    let after = |keys, delta: &Delta| {
+        changed_by(delta, if delta.older() == Older::Shown { keys } else { BTreeSet::new() })
+    };
+    let keys = delta.in_order().fold(stored.clone(), after);
+    batch.extend((keys != stored).then(|| to_write(inode, &keys)));
+    Ok(())
+}
+
 /// Makes the row of an inode from its items.
 pub(crate) fn rebuild(storage: &Storage, inode: InodeId, batch: &mut Batch) -> Result<()> {
     let keys = scan(storage, inode, LISTED_MAX)?;

@@ -9,14 +9,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use rangemap::RangeSet;
 use sixfold_protocol::entry::Change;
 use sixfold_protocol::item::{Key, deletes_users_item};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::{FRAGMENT, InodeId, Version};
 
 use crate::Patch;
+use crate::kept::{Stage, Step};
 use crate::record::{fragment_range_spans, lost_spans};
-use crate::span::{Dead, STRIDE, Span, Spans};
+use crate::span::{Dead, STRIDE, Span, Spans, not_empty};
 
 /// Bounds the time that one read may have to spend on sorting.
 const UNSORTED_ITEMS_MAX: usize = 2048;
@@ -41,7 +43,7 @@ pub(crate) struct Memtable {
     deleted_stripes: u64,
     /// Some change hides fragments or items, if the index has any there. Only the checkpoint finds out whether it has.
     may_free: bool,
-    /// The last checkpoint has left some deleting to the next.
+    /// The next checkpoint is due at once, mostly because the last has left some deleting to it.
     has_carried: bool,
 }
 
@@ -53,6 +55,10 @@ pub(crate) struct Delta {
     items: Mutex<Items>,
     deletes_items: bool,
     spans: Spans,
+    /// The changes that came before all these, if any [kept version](crate::kept) has come or gone since.
+    stages: Vec<Stage>,
+    /// The stripes that have only been stored afresh, and of which no kept version needs the old fragments.
+    moved: RangeSet<u64>,
 }
 
 /// Items are written far more often than a server reads them, since their leader has them in its cache. So a write only
@@ -93,20 +99,24 @@ impl Memtables {
     ) {
         let active = &mut self.active;
         let delta = active.deltas.entry(inode).or_default();
-        active.fragments_in_memory -= delta.spans.fragments_in_memory();
+        active.fragments_in_memory -= delta.fragments_in_memory();
         active.deleted_stripes = active.deleted_stripes.saturating_add(change(delta, &mut active.dead));
-        active.fragments_in_memory += delta.spans.fragments_in_memory();
+        active.fragments_in_memory += delta.fragments_in_memory();
         active.bulk_fragments += bulk_fragments;
         active.may_free |= delta.older == Older::Cleared
             || delta.deletes_items
+            || !delta.stages.is_empty()
             || !delta.spans.is_empty()
             || !active.dead.is_empty();
+        // Reads show a mend only once the index has it.
+        active.has_carried |= matches!(delta.stages.last(), Some(Stage { step: Step::Mend(_), .. }));
     }
 
     /// Puts a hole that the last checkpoint has not finished with below an inode's delta in the active memtable.
     pub(crate) fn carry_hole(&mut self, inode: InodeId, stripes: Range<u64>) {
         self.active.has_carried = true;
         self.edit(inode, 0, |delta, _| {
+            let delta = delta.oldest_mut();
             if delta.older == Older::Shown {
                 delta
                     .spans
@@ -125,7 +135,7 @@ impl Memtables {
     pub(crate) fn carry_inode(&mut self, inode: InodeId) {
         self.active.has_carried = true;
         self.edit(inode, 0, |delta, _| {
-            delta.older = Older::Cleared;
+            delta.oldest_mut().older = Older::Cleared;
             0
         });
     }
@@ -160,7 +170,19 @@ impl Memtables {
 
     /// An inode's deltas, oldest first.
     pub(crate) fn deltas_of(&self, inode: InodeId) -> impl Iterator<Item = &Delta> {
-        self.both().filter_map(move |memtable| memtable.deltas.get(&inode))
+        self.both().filter_map(move |memtable| memtable.deltas.get(&inode)).flat_map(Delta::in_order)
+    }
+
+    /// Those that came before a version was kept in this layer. There are none if the index has the layer.
+    pub(crate) fn deltas_before(&self, inode: InodeId, layer: u32) -> Vec<&Delta> {
+        let is_it = |stage: &&Stage| matches!(stage.step, Step::Keep(made, _) if made == layer);
+        let Some(last) = self.stages_of(inode).filter(is_it).last() else { return Vec::new() };
+        let earlier = self.deltas_of(inode).take_while(|delta| !std::ptr::eq(*delta, &last.delta));
+        earlier.chain([&last.delta]).collect()
+    }
+
+    pub(crate) fn stages_of(&self, inode: InodeId) -> impl Iterator<Item = &Stage> {
+        self.both().filter_map(move |memtable| memtable.deltas.get(&inode)).flat_map(Delta::stages)
     }
 
     /// The most that checkpoints will write to the extent store for the changes so far.
@@ -216,6 +238,51 @@ impl Delta {
         &self.spans
     }
 
+    pub(crate) fn stages(&self) -> &[Stage] {
+        &self.stages
+    }
+
+    pub(crate) fn moved(&self) -> impl Iterator<Item = &Range<u64>> {
+        self.moved.iter()
+    }
+
+    /// The deltas of the stages, and then this one.
+    pub(crate) fn in_order(&self) -> impl Iterator<Item = &Self> {
+        self.stages.iter().map(|stage| &stage.delta).chain([self])
+    }
+
+    fn oldest_mut(&mut self) -> &mut Self {
+        if self.stages.is_empty() { self } else { &mut self.stages[0].delta }
+    }
+
+    fn fragments_in_memory(&self) -> u64 {
+        // A mend may be stored once in each layer.
+        let mended = |stage: &Stage| match &stage.step {
+            Step::Mend(spans) => spans.iter().map(Span::count).sum::<u64>() * stage.layers.len() as u64,
+            _ => 0,
+        };
+        let earlier = self.stages.iter().map(|stage| stage.delta.spans.fragments_in_memory() + mended(stage));
+        self.spans.fragments_in_memory() + earlier.sum::<u64>()
+    }
+
+    /// Sets the changes so far apart from those to come.
+    pub(crate) fn end_stage(&mut self, layers: Vec<u32>, step: Step) {
+        let mut stages = std::mem::take(&mut self.stages);
+        stages.push(Stage { delta: std::mem::take(self), layers, step });
+        self.stages = stages;
+    }
+
+    /// Notes a patch that is about to be applied. On a whole copy it stores stripes as they are.
+    pub(crate) fn note_patch(&mut self, patch: &Patch, is_whole: bool) {
+        let extents = patch.fragment_range.extents.iter().map(|extent| extent.stripes.clone());
+        for stripes in not_empty(extents.chain(patch.holes.clone())) {
+            match is_whole && self.older == Older::Shown {
+                true => self.moved.extend(self.spans.gaps(&stripes)),
+                false => self.moved.remove(stripes),
+            }
+        }
+    }
+
     pub(crate) fn hides_any(&self, stripes: Range<u64>) -> bool {
         self.older != Older::Shown || self.spans.within(stripes).next().is_some()
     }
@@ -231,7 +298,7 @@ impl Delta {
     pub(crate) fn clear(&mut self, dead: &mut Dead) {
         dead.extend(self.spans.iter().filter_map(|span| span.addresses()));
         let older = if self.older == Older::Absent { Older::Absent } else { Older::Cleared };
-        *self = Self { older, ..Self::default() };
+        *self = Self { older, stages: std::mem::take(&mut self.stages), ..Self::default() };
     }
 
     /// Applies a log entry's change, and returns the new metadata. `bulk` has those of its fragments that are in the
@@ -244,6 +311,9 @@ impl Delta {
         dead: &mut Dead,
     ) -> Metadata {
         let Change { metadata, items, holes, runs, receipts: _, dependencies: _, debts: _ } = change;
+        if !self.moved.is_empty() {
+            not_empty(runs.spans().chain(holes.clone())).for_each(|stripes| self.moved.remove(stripes));
+        }
         let spans =
             runs.into_iter().map(|(first, run)| Span::in_memory(first, version.stripe_version(), run));
         self.write(items, holes, spans.chain(bulk), dead);

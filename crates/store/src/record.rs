@@ -6,14 +6,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sixfold_protocol::entry::{FragmentRange, LogEntry, ReplicaState};
+use sixfold_protocol::id::Era;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::Fragments;
+use sixfold_protocol::snapshot::Eras;
 use sixfold_protocol::wire::MESSAGE_BYTES_MAX;
 use sixfold_protocol::{FRAGMENT, InodeId, SET_SIZE, STRIPE, Version};
 
+use crate::kept::{History, Keep};
 use crate::span::{Place, Span};
 
 /// One change to one replica. The server has checked that it is allowed.
@@ -54,6 +57,15 @@ pub enum WalRecord {
     SetAside(Aside),
     /// Adds receipts and marks that no log entry has brought. It changes no replica.
     Note(LedgerPage),
+    /// Replaces what the store knows of the eras. It changes no replica.
+    Eras(Eras),
+    /// Keeps the copy's items and fragments, as they are now, as this version. The store logs this by itself when a whole
+    /// copy enters a later era, so only a repair needs to.
+    Keep(Box<Keep>),
+    /// Drops the kept versions that are in no snapshots but those of these eras.
+    Unkeep(Range<Era>),
+    /// Replaces fragments of kept versions, wherever a stripe has the same version as here.
+    Mend(FragmentRange),
 }
 
 /// A second copy of an inode, which the store keeps under an id of its own and shows in no list.
@@ -98,6 +110,8 @@ pub struct Replica {
     pub superseded: Vec<Arc<LogEntry>>,
     /// While the copy is in quarantine, the replica state that it had before.
     pub quarantined: Option<ReplicaState>,
+    /// The earlier versions that are kept for snapshots.
+    pub history: History,
 }
 
 impl Replica {
@@ -107,8 +121,13 @@ impl Replica {
     }
 
     /// Whether this is a whole copy of an inode that has been deleted.
-    pub fn is_tombstone(&self) -> bool {
+    pub fn is_deleted(&self) -> bool {
         self.metadata.life == Life::Gone && !self.replica_state.partial
+    }
+
+    /// Whether no snapshot has that inode either. Until then it is **retired**, and is compared like a live one.
+    pub fn is_tombstone(&self) -> bool {
+        self.is_deleted() && self.history.kept.is_empty()
     }
 
     /// Whether this stands in for a copy that has been [written off](WalRecord::WriteOff).

@@ -24,7 +24,7 @@ use crate::format::{self, row};
 use crate::reclaim::ReadGuard;
 use crate::span::Span;
 use crate::storage::Storage;
-use crate::{Options, read};
+use crate::{Options, kept, read};
 
 /// The scrub moves no fewer spans than this, since a few would only leave another block partly dead.
 const MOVED_SPANS_MIN: usize = 8;
@@ -209,6 +209,7 @@ impl Step {
                 break;
             }
             bytes += (key.len() + value.len()) as u64;
+            bytes += kept::check_row(storage, &key, &value)?.map_or(0, |read| read.max(read_bytes_min));
             if let Some(inode) = row::span_owner(&key) {
                 let span = storage.decode::<format::Span>(&value)?;
                 if self.repacks

@@ -53,9 +53,9 @@ pub(crate) struct Rows {
 
 impl State {
     pub(crate) fn absent(inode: InodeId) -> Self {
-        let (replica_state, prepared, superseded, quarantined) = Default::default();
+        let (replica_state, prepared, superseded, quarantined, history) = Default::default();
         let replica =
-            Replica { replica_state, metadata: Metadata::initial(inode), prepared, superseded, quarantined };
+            Replica { replica_state, metadata: Metadata::initial(inode), prepared, superseded, quarantined, history };
         Self { replica, bulk: Vec::new(), exists: false, stand_in: None, is_forgotten: false, aside: None }
     }
 
@@ -109,7 +109,17 @@ impl State {
                 self.retain(dead, LogEntry::is_recovery_entry);
                 self.replica.replica_state.partial = true;
             }
-            WalRecord::Patch(patch) => delta.patch(patch, bulk, dead),
+            WalRecord::Patch(patch) => {
+                if !self.replica.history.kept.is_empty() {
+                    delta.note_patch(&patch, !self.replica.replica_state.partial);
+                }
+                delta.patch(patch, bulk, dead);
+            }
+            WalRecord::Keep(keep) => self.replica.history.keep(keep, delta),
+            WalRecord::Unkeep(eras) => {
+                self.replica.history.drop_where(delta, |it| eras.start <= it.eras.start && it.eras.end <= eras.end)
+            }
+            WalRecord::Mend(fragments) => self.replica.history.mend(&fragments, delta),
             WalRecord::Whole(version, metadata) => {
                 if metadata.life == Life::Gone {
                     self.retain(dead, |_| false);
@@ -135,14 +145,15 @@ impl State {
             WalRecord::Discard => {
                 self.retain(dead, |_| false);
                 let promised = self.replica.replica_state.promised;
-                self.replica = Self::absent(inode).replica;
+                self.replica = Replica { history: take(&mut self.replica.history), ..Self::absent(inode).replica };
                 self.replica.replica_state =
                     ReplicaState { promised, partial: true, ..ReplicaState::default() };
             }
             WalRecord::SetAside(aside) => self.aside = Some(Box::new(aside)),
-            WalRecord::Note(_) => unreachable!("the ledger has taken it"),
+            WalRecord::Note(_) | WalRecord::Eras(_) => unreachable!("the ledger has taken it"),
             WalRecord::Erase => {
                 self.retain(dead, |_| false);
+                self.replica.history.drop_where(delta, |_| true);
                 delta.clear(dead);
                 *self = Self::absent(inode);
             }
@@ -213,6 +224,11 @@ impl State {
         quarantined.or(self.is_listed().then_some(self.replica.replica_state))
     }
 
+    /// The layers of the kept versions, also of a copy that is written off.
+    pub(crate) fn layers(&self) -> Vec<u32> {
+        self.replica.history.layers()
+    }
+
     pub(crate) fn is_forgotten(&self) -> bool {
         self.is_forgotten
     }
@@ -235,9 +251,9 @@ impl State {
 
     /// Whether anti-entropy compares this inode.
     pub(crate) fn is_listed(&self) -> bool {
-        let Replica { replica_state, metadata, quarantined, .. } = &self.replica;
+        let Replica { replica_state, metadata, quarantined, history, .. } = &self.replica;
         (replica_state.last != Version::ZERO || replica_state.partial)
-            && metadata.life != Life::Gone
+            && (metadata.life != Life::Gone || !history.kept.is_empty())
             && quarantined.is_none()
             && self.aside.is_none()
     }
@@ -266,7 +282,7 @@ impl State {
         let Replica { replica_state, metadata, prepared, .. } = &self.replica;
         let undecided = !prepared.is_empty() || replica_state.promised > replica_state.last.epoch;
         let is_set_apart =
-            self.replica.is_tombstone() || self.replica.quarantined.is_some() || self.aside.is_some();
+            self.replica.is_deleted() || self.replica.quarantined.is_some() || self.aside.is_some();
         self.exists && !is_set_apart && (undecided || replica_state.partial || !metadata.is_settled)
     }
 

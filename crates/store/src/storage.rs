@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rangemap::RangeSet;
 use sixfold_format::Form;
 use sixfold_protocol::InodeId;
@@ -33,6 +33,7 @@ pub(crate) struct Storage {
     index: Box<dyn Index>,
     disk: Arc<dyn Disk>,
     seed: u64,
+    commits: RwLock<()>,
     bad_fragments: Mutex<BadFragments>,
     is_read_test_due: AtomicBool,
     reads_fail: AtomicBool,
@@ -46,8 +47,8 @@ struct BadFragments {
 
 impl Storage {
     pub(crate) fn open(disk: Arc<dyn Disk>, seed: u64) -> Result<Self> {
-        let (bad_fragments, is_read_test_due, reads_fail) = Default::default();
-        Ok(Self { index: disk.open_index()?, disk, seed, bad_fragments, is_read_test_due, reads_fail })
+        let (commits, bad_fragments, is_read_test_due, reads_fail) = Default::default();
+        Ok(Self { index: disk.open_index()?, disk, seed, commits, bad_fragments, is_read_test_due, reads_fail })
     }
 
     pub(crate) fn disk(&self) -> &dyn Disk {
@@ -60,8 +61,17 @@ impl Storage {
     }
 
     pub(crate) fn get<F: Form>(&self, key: &[u8]) -> Result<Option<F::Live>> {
+        self.get_bytes(key)?.map(|value| self.decode::<F>(&value)).transpose()
+    }
+
+    pub(crate) fn get_bytes(&self, key: &[u8]) -> Result<Option<Bytes>> {
         check_key(key.len())?;
-        self.checked(self.index.get(key))?.map(|value| self.decode::<F>(&value)).transpose()
+        self.checked(self.index.get(key))
+    }
+
+    /// Keeps the index as it is, for a read of several ranges between which a commit moves rows.
+    pub(crate) fn hold_commits(&self) -> RwLockReadGuard<'_, ()> {
+        self.commits.read()
     }
 
     pub(crate) fn scan(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Result<(Bytes, Bytes)>> {
@@ -113,6 +123,7 @@ impl Storage {
 
     pub(crate) fn commit(&self, batch: Batch) -> Result<()> {
         batch.keys().try_for_each(|key| check_key(key.len()))?;
+        let _alone = self.commits.write();
         self.checked(self.index.commit(batch))
     }
 

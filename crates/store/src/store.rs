@@ -1,5 +1,7 @@
 //! The store as its server sees it. It owns the parts, and orders the calls to them.
 
+mod history;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use sixfold_protocol::message::Space;
 use sixfold_protocol::salvage::KeptCopy;
 use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, Version, unless_planted};
 
+pub use self::history::At;
 use crate::capacity::Capacity;
 use crate::checkpoint::{Checkpoint, Mark};
 use crate::disk::{Disk, FileName, OtherStores};
@@ -201,6 +204,7 @@ impl Store {
         // Once in the WAL, a key that the index cannot hold would fail every checkpoint, also after a restart.
         record.keys().try_for_each(|key| check_key(row::INODE_PREFIX + key.0.len()))?;
         self.level = self.level.max(record.level());
+        self.keep_what_is_left(inode, &record)?;
         let bulk = record.spans_of_at_least(self.options.bulk_fragments).into_iter();
         let bulk: Vec<_> = bulk.map(|span| self.extent_store.place(inode, span)).collect();
         if record.entry().is_some_and(|entry| !entry.change.runs.is_empty()) {
@@ -325,7 +329,7 @@ impl Store {
 
     /// Prepares to read the first items in `keys`, at a version that the replica [holds](Replica::holds); else `None`.
     /// Like the next two methods, this reads nothing but the inode's own row.
-    pub fn items(&mut self, inode: InodeId, at: Version, keys: Range<Key>) -> Result<Option<Deferred<Page>>> {
+    pub fn items(&mut self, inode: InodeId, at: impl Into<At>, keys: Range<Key>) -> Result<Option<Deferred<Page>>> {
         Ok(self.view(inode, at)?.map(|(view, lookups)| view.items(keys, lookups)))
     }
 
@@ -333,7 +337,7 @@ impl Store {
     pub fn extents(
         &mut self,
         inode: InodeId,
-        at: Version,
+        at: impl Into<At>,
         stripes: Range<u64>,
     ) -> Result<Option<Deferred<Extents>>> {
         let Some((view, lookups)) = self.view(inode, at)? else { return Ok(None) };
@@ -341,11 +345,12 @@ impl Store {
     }
 
     /// Prepares to read the fragments of `stripes`.
-    pub fn fragments(&mut self, inode: InodeId, at: Version, stripes: Range<u64>) -> Result<Option<Read>> {
+    pub fn fragments(&mut self, inode: InodeId, at: impl Into<At>, stripes: Range<u64>) -> Result<Option<Read>> {
         let Some((view, lookups)) = self.view(inode, at)? else { return Ok(None) };
         let (newer, in_index) = view.newer_spans(&mut stripes.clone(), usize::MAX);
         let lookup = in_index.map(|stripes| {
-            (stripes.clone(), lookups.add(move |storage| storage.spans(inode, stripes.clone()).collect()))
+            let base = view.base();
+            (stripes.clone(), lookups.add(move |storage| base.spans(storage, stripes.clone(), usize::MAX)))
         });
         let spans = newer.within(stripes).map(|span| self.extent_store.readable(span)).collect();
         Ok(Some(Read::new(self.storage.clone(), inode, spans, lookup, self.reclaimer.guard())))
@@ -356,10 +361,13 @@ impl Store {
         self.view(inode, at)?.map_or(Ok(BTreeSet::new()), |(view, _)| view.lock_keys())
     }
 
-    fn view(&mut self, inode: InodeId, at: Version) -> Result<Option<(View<'_>, &mut Lookups)>> {
-        let replica = self.replicas.get(inode)?.replica();
-        let prepared = replica.entries_through(at).filter(|_| !replica.is_written_off());
-        let view = prepared.map(|entries| View::new(&self.storage, inode, &self.memtables, entries));
+    fn view(&mut self, inode: InodeId, at: impl Into<At>) -> Result<Option<(View<'_>, &mut Lookups)>> {
+        let (replica, at) = (self.replicas.get(inode)?.replica(), at.into());
+        let new = |entries| View::new(&self.storage, inode, &self.memtables, entries);
+        let view = match at.kept_in(&replica.history) {
+            Some(kept) => Some(new(&[]).of_kept(kept, &replica.history)),
+            None => replica.entries_through(at.version()).filter(|_| !replica.is_written_off()).map(new),
+        };
         Ok(view.map(|view| (view, &mut self.lookups)))
     }
 

@@ -6,9 +6,9 @@
 use crate::disk::{BLOCK, Cache};
 use crate::error::Result;
 use crate::format::{self, row};
-use crate::read;
 use crate::reclaim::ReadGuard;
 use crate::storage::Storage;
+use crate::{kept, read};
 
 /// A step reads about this much, which is too little to find more bad runs than the store keeps reports of.
 const STEP_BYTES: u64 = 4 << 20;
@@ -67,15 +67,17 @@ impl Step {
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
         let Some(cursor) = self.cursor.clone() else { return Ok(()) };
         let (mut bytes, mut next) = (0, None);
-        for row in storage.scan(cursor..row::all(row::Kind::Span).end) {
+        let kinds = [row::Kind::Span, row::Kind::KeptSpan].map(row::all);
+        for row in kinds.into_iter().flat_map(|keys| storage.scan(keys.start.max(cursor.clone())..keys.end)) {
             let (key, value) = row?;
             if bytes >= STEP_BYTES {
                 next = Some(key.to_vec());
                 break;
             }
-            let span = storage.decode::<format::Span>(&value)?;
-            bytes += BLOCK + span.addresses().map_or(0, |stored| stored.end - stored.start);
+            bytes += BLOCK + kept::check_row(storage, &key, &value)?.unwrap_or(0);
             if let Some(inode) = row::span_owner(&key) {
+                let span = storage.decode::<format::Span>(&value)?;
+                bytes += span.addresses().map_or(0, |stored| stored.end - stored.start);
                 read::load(storage, inode, &[span], Cache::Bypass);
             }
         }

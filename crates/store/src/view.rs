@@ -14,6 +14,7 @@ use sixfold_protocol::item::{Key, Page};
 
 use crate::error::Result;
 use crate::format::row;
+use crate::kept::{Base, History, Kept};
 use crate::lock_keys;
 use crate::lookup::{Deferred, Lookups};
 use crate::memtable::{Delta, Memtables, Older};
@@ -24,13 +25,16 @@ const PAGE_ITEMS: usize = 512;
 const PAGE_BYTES: usize = 256 << 10;
 
 /// An item without a value is one that has been deleted.
-type Items = BTreeMap<Key, Option<Bytes>>;
+pub(crate) type Items = BTreeMap<Key, Option<Bytes>>;
 
 pub(crate) struct View<'a> {
     storage: &'a Arc<Storage>,
     inode: InodeId,
     memtables: &'a Memtables,
     prepared: Delta,
+    /// The layer of the version, if that is a kept one.
+    layer: Option<u32>,
+    base: Base,
 }
 
 impl<'a> View<'a> {
@@ -44,7 +48,16 @@ impl<'a> View<'a> {
         entries.iter().for_each(|entry| {
             prepared.apply(entry.version, entry.change.clone(), Vec::new(), &mut Dead::new());
         });
-        Self { storage, inode, memtables, prepared }
+        Self { storage, inode, memtables, prepared, layer: None, base: Base::head(inode) }
+    }
+
+    /// The view of a kept version instead.
+    pub(crate) fn of_kept(self, kept: &Kept, history: &History) -> Self {
+        Self { layer: Some(kept.layer), base: Base::of(self.inode, kept, history, self.memtables), ..self }
+    }
+
+    pub(crate) fn base(&self) -> Base {
+        self.base.clone()
     }
 
     /// The first items in `keys`. The page may be empty although there are more, if many have just been deleted.
@@ -56,9 +69,9 @@ impl<'a> View<'a> {
             let changed = changed.range(keys.clone()).map(|(key, value)| (key.clone(), value.clone()));
             take_page(changed, &mut newer, &mut keys.end);
         }
-        let (storage, inode, end) = (self.storage.clone(), self.inode, keys.end.clone());
+        let (storage, base, end) = (self.storage.clone(), self.base(), keys.end.clone());
         let lookup =
-            shows_index.then(|| lookups.add(move |storage| stored_page(storage, inode, keys.clone())));
+            shows_index.then(|| lookups.add(move |storage| base.page(storage, keys.clone())));
         Deferred::new(shows_index, move || {
             let stored = lookup.map(|lookup| lookup.found(&storage)).transpose()?;
             let (mut items, mut end) = stored.unwrap_or((Items::new(), end));
@@ -84,9 +97,9 @@ impl<'a> View<'a> {
         lookups: &mut Lookups,
     ) -> Deferred<(Vec<Span>, u64)> {
         let (newer, in_index) = self.newer_spans(&mut stripes, limit);
-        let (storage, inode) = (self.storage.clone(), self.inode);
+        let (storage, base) = (self.storage.clone(), self.base());
         let lookup = in_index.map(|stripes| {
-            lookups.add(move |storage| storage.spans(inode, stripes.clone()).take(limit + 1).collect())
+            lookups.add(move |storage| base.spans(storage, stripes.clone(), limit + 1))
         });
         Deferred::new(lookup.is_some(), move || {
             let mut stored: Vec<Span> = lookup.map_or(Ok(Vec::new()), |lookup| lookup.found(&storage))?;
@@ -119,7 +132,10 @@ impl<'a> View<'a> {
 
     /// The deltas that show, oldest first, and whether the index shows under them.
     fn deltas(&self) -> (Vec<&Delta>, bool) {
-        let mut deltas: Vec<&Delta> = self.memtables.deltas_of(self.inode).chain([&self.prepared]).collect();
+        let mut deltas: Vec<&Delta> = match self.layer {
+            None => self.memtables.deltas_of(self.inode).chain([&self.prepared]).collect(),
+            Some(layer) => self.memtables.deltas_before(self.inode, layer),
+        };
         let lowest = deltas.iter().rposition(|delta| delta.older() != Older::Shown);
         deltas.drain(..lowest.unwrap_or(0));
         (deltas, lowest.is_none())
@@ -127,7 +143,7 @@ impl<'a> View<'a> {
 }
 
 /// The first page of `keys` in the index, and where it ends.
-fn stored_page(storage: &Storage, inode: InodeId, mut keys: Range<Key>) -> Result<(Items, Key)> {
+pub(crate) fn stored_page(storage: &Storage, inode: InodeId, mut keys: Range<Key>) -> Result<(Items, Key)> {
     let (mut items, mut failure) = (Items::new(), Ok(()));
     let rows = storage
         .scan(row::items(inode, &keys))
@@ -140,7 +156,7 @@ fn stored_page(storage: &Storage, inode: InodeId, mut keys: Range<Key>) -> Resul
 }
 
 /// Moves at most a page from `items` to `page`. If there are more, `end` comes down to the first of them.
-fn take_page(items: impl Iterator<Item = (Key, Option<Bytes>)>, page: &mut Items, end: &mut Key) {
+pub(crate) fn take_page(items: impl Iterator<Item = (Key, Option<Bytes>)>, page: &mut Items, end: &mut Key) {
     let mut bytes = 0;
     for (count, (key, value)) in items.enumerate() {
         if count == PAGE_ITEMS || bytes >= PAGE_BYTES {

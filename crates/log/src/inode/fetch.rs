@@ -478,14 +478,14 @@ impl Undecoded {
 }
 
 impl Decoded {
-    fn fill<S: StateMachine>(self, cache: &mut Cache<S>) {
+    pub(crate) fn fill<S: StateMachine>(self, cache: &mut Cache<S>) {
         cache.fill_stripes(self.stripes.start, self.bytes);
         cache.fill_allocation(self.stripes, &self.extents);
     }
 }
 
 /// Fragments are decoded together only if they are of the same version of their stripe.
-fn decode(given: [Option<&FragmentRange>; SET_SIZE], stripes: &Range<u64>) -> Option<Decoded> {
+pub(crate) fn decode(given: [Option<&FragmentRange>; SET_SIZE], stripes: &Range<u64>) -> Option<Decoded> {
     let first = given.iter().flatten().next().filter(|_| given.iter().flatten().count() >= DATA_FRAGMENTS)?;
     let mut bytes = Vec::with_capacity((stripes.end - stripes.start) as usize * STRIPE);
     for piece in even_pieces(stripes, given.into_iter().flatten()) {

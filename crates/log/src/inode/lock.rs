@@ -181,6 +181,10 @@ impl Lock {
                     recovery.handle_promise(slot, id, *promise);
                 }
             }
+            // A server makes the recovery instead.
+            InodeReply::EraEnded(version) if version.term == grants.term() && matches!(term.phase, Phase::Recovering(_)) => {
+                return Some(Ending::Fail);
+            }
             InodeReply::CannotPromise(id) => {
                 if let Phase::Recovering(recovery) = &mut term.phase {
                     recovery.handle_refusal(slot, id);

@@ -8,7 +8,7 @@
 use sixfold_protocol::message::{InodeRequest, Mode, Promise};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::timing::{PROMISES_GRACE, STALL_MAX};
-use sixfold_protocol::{GrantId, InodeId, Instant, READ_QUORUM, SET_SIZE, Version};
+use sixfold_protocol::{GrantId, InodeId, Instant, READ_QUORUM, SET_SIZE, Version, unless_planted};
 
 use super::grants::{Grants, Members, count};
 use super::lock::{Ending, Failed, Progress};
@@ -114,6 +114,11 @@ impl Recovery {
     fn propose(&mut self, cx: &mut Context, inode: InodeId, grants: &Grants, verdict: Verdict) -> Progress {
         let Verdict { base, prev, tip, mut batch, adopted, drops } = verdict;
         batch.metadata.is_recovered = batch.metadata.life == Life::Alive;
+        // An entry that keeps anything has the era of that, and a deletion keeps its own.
+        let is_new = tip == base && (base == Version::ZERO || batch.metadata.life != Life::Gone);
+        if unless_planted!(is_new && !adopted, "snapshot-recover-into-the-present-era", true) {
+            batch.metadata.tag.enter(cx.sessions.era(inode.set()), base);
+        }
         // Servers take a receipt only from its client or from a home.
         if cx.config.host.is_none() {
             batch.receipts.retain(|receipt| receipt.client == cx.config.id);

@@ -154,6 +154,7 @@ impl Sessions {
                 self.get(server).keeps_us_out = !admission.serves(self.config.host.is_some());
                 self.note_change(server.set(), now);
             }
+            Reply::Eras(eras) => session.era = eras.newest,
             Reply::Lagging(peer) => {
                 session.lagging = peer;
                 self.note_change(server.set(), now);

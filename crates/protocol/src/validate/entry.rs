@@ -7,6 +7,7 @@ use super::{
     count, ensure, range, sets,
 };
 use crate::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy};
+use crate::id::ProjectId;
 use crate::item::Key;
 use crate::level::Level;
 use crate::metadata::{Metadata, Tag};
@@ -78,7 +79,8 @@ pub(super) fn entry<P: Payloads>(
 /// Returns the highest `seq` that the metadata names. The state machine answers for all but the low-water mark.
 pub(super) fn metadata<P: Payloads>(metadata: &Metadata) -> Result<u64, Invalid> {
     let level = metadata.tag.level.clamp(Level::FIRST, Level::NEWEST);
-    ensure(metadata.tag == Tag { level, ..Tag::default() }, "a tag has what no level allows")?;
+    let allowed = Tag { level, project: ProjectId(0), ..metadata.tag };
+    ensure(metadata.tag == allowed, "a tag has what no level allows")?;
     Ok(P::check_state(metadata)?.max(metadata.low_water_mark))
 }
 

@@ -5,7 +5,7 @@
 //! and counts may have any value, and the arithmetic on them saturates.
 
 use super::entry::{entry, extents, fragment_range, item_key, key, metadata, runs, stripes};
-use super::request::{buckets, chronicle, greeting, lease, notice, of_entries, part, question, usage};
+use super::request::{buckets, chronicle, eras, greeting, lease, notice, of_entries, part, question, usage};
 use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set, sets};
 use crate::SetId;
 use crate::activity::{Activity, Claim, ClientActivity};
@@ -20,6 +20,7 @@ use crate::timing::{LAG_MAX, LEASE_MAX};
 use crate::ledger::{BORROWED_MAX, LANES, LedgerPage, PAGE_RECEIPTS_MAX};
 use crate::read_lease::{Covered, ReadLease};
 use crate::relay::{Finding, Signed};
+use crate::snapshot::Frozen;
 
 /// A signature comes with its maker's certificate.
 const SIGNATURE_BYTES_MAX: usize = 4096;
@@ -42,6 +43,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
             exhausted: _,
         }) => Ok(()),
         Reply::Rejected(reason) => text(reason),
+        Reply::Eras(known) => eras(known),
         Reply::Pong {
             lease: given,
             clock: _,
@@ -87,6 +89,7 @@ fn inode_reply<P: Payloads>(set: SetId, reply: &InodeReply) -> Checked {
         | InodeReply::CatchingUp
         | InodeReply::Released
         | InodeReply::CannotPromise(_)
+        | InodeReply::EraEnded(_)
         | InodeReply::Accepted(_, _, _) => Ok(()),
         InodeReply::Notified(_) | InodeReply::Dropped => Ok(()),
         InodeReply::Notice(_, given) => notice::<P>(given),
@@ -106,6 +109,7 @@ pub(super) fn signed<P: Payloads>(Signed { finding, signature }: &Signed) -> Che
     match finding {
         Finding::State(state) => inspected::<P>(state),
         Finding::Data(read) => data(read),
+        Finding::Frozen(found) => frozen::<P>(found),
         Finding::Revocations { server: _, version: _, votes: _ } => Ok(()),
     }
 }
@@ -194,6 +198,8 @@ fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
             copies.iter().try_for_each(inspected::<P>)
         }
         Answer::Copied(_, copied) => data(copied),
+        Answer::Eras(known) => eras(known),
+        Answer::Frozen(found) => frozen::<P>(found),
         Answer::RecoveryEntry(recovery_entry) => {
             ensure(recovery_entry.is_recovery_entry(), "a recovery entry lacks its data")?;
             entry::<P>(recovery_entry).map(drop)
@@ -205,12 +211,20 @@ fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
     }
 }
 
+fn frozen<P: Payloads>(frozen: &Frozen) -> Checked {
+    match frozen {
+        Frozen::Dead | Frozen::Lost | Frozen::Unsettled => Ok(()),
+        Frozen::At { version: _, metadata: kept, recovery: _, until: _ } => metadata::<P>(kept).map(drop),
+    }
+}
+
 fn inspected<P: Payloads>(
     Inspected {
         replica_state: _,
         voter: _,
         metadata: committed,
         recovery_entry_metadata,
+        has_history: _,
         referenced: _,
         report_lag: _,
         locks: _,

@@ -19,6 +19,7 @@ use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
 use crate::reference::{Change, Flags, Notice};
 use crate::relay::{Offer, Question, Subject};
+use crate::snapshot::{Cut, Eras, PAUSE_MAX, SNAPSHOTS_MAX};
 use crate::timing::LEASE_MAX;
 use crate::{ClientId, InodeId, SetId};
 
@@ -255,8 +256,8 @@ pub(super) fn part(part: &Part) -> Checked {
 
 pub(super) fn question(Question { boot: _, serial: _, subject }: &Question) -> Checked {
     match subject {
-        Subject::Data(_, wanted) => want(wanted),
-        Subject::State | Subject::Revocations => Ok(()),
+        Subject::Data(_, wanted) | Subject::FrozenData(_, wanted) => want(wanted),
+        Subject::State | Subject::Revocations | Subject::Frozen(_) => Ok(()),
     }
 }
 
@@ -304,10 +305,19 @@ fn query(set: SetId, query: &Query) -> Checked {
             count("the number of inodes to inspect", inodes.len(), INSPECT_MAX)?;
             inodes.iter().try_for_each(|inode| in_set(set, *inode))
         }
-        Query::Copy(inode, _, wanted) => in_set(set, *inode).and_then(|()| want(wanted)),
-        Query::RecoveryEntry(inode) | Query::Claims(inode) => in_set(set, *inode),
+        Query::Copy(inode, _, wanted) | Query::ReadFrozen(inode, _, wanted) => in_set(set, *inode).and_then(|()| want(wanted)),
+        Query::Eras(told) => eras(told),
+        Query::Cut(_, Cut::Announce(pause)) => ensure(*pause <= PAUSE_MAX, "a cut's pause is too long"),
+        Query::Cut(_, Cut::Close | Cut::Open) => Ok(()),
+        Query::RecoveryEntry(inode) | Query::Claims(inode) | Query::Frozen(inode, _) => in_set(set, *inode),
         Query::Report(report) => usage(report),
     }
+}
+
+/// A catalog that has been restored can list snapshots beside those that the servers know, so they may know twice as many.
+pub(super) fn eras(Eras { newest: _, decided, live }: &Eras) -> Checked {
+    count("the number of snapshots", live.len(), 2 * SNAPSHOTS_MAX)?;
+    ensure(live.last().is_none_or(|last| last < decided), "a snapshot's era is not decided")
 }
 
 /// The server that is greeted checks the signatures, if it comes to rely on them.

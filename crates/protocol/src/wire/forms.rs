@@ -12,7 +12,7 @@ use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenRead
 use crate::{
     FRAGMENT, STRIPE, activity, admission, audit, chronicle, entry, error, generation, histogram, id,
     inventory, item, ledger, level, message, metadata, progress, query, read_lease, reference, relay, runs,
-    salvage, time,
+    salvage, snapshot, time,
 };
 
 crate::encoded! {
@@ -56,9 +56,13 @@ forms! {
     }
     struct Offer for relay::Offer { 0 grant: GrantId, 1 sources: [bool; 6] }
     struct Question for relay::Question { 0 boot: BootId, 1 serial: u64, 2 subject: Subject }
-    enum Subject for relay::Subject { 0 State, 1 Data(0 at: Version, 1 want: Want), 2 Revocations }
+    enum Subject for relay::Subject {
+        0 State, 1 Data(0 at: Version, 1 want: Want), 2 Revocations,
+        3 Frozen(0 era: Era), 4 FrozenData(0 at: Version, 1 want: Want),
+    }
     enum Finding for relay::Finding {
         0 State(0 state: Box<Inspected>), 1 Data(0 data: Data), 2 Revocations { 0 server: ServerId, 1 version: u64, 2 votes: bool },
+        3 Frozen(0 frozen: Box<Frozen>),
     }
     struct Signed for relay::Signed { 0 finding: Finding, 1 signature: Blob }
     struct Flags(u16) for reference::Flags;
@@ -108,6 +112,7 @@ forms! {
             0 lease: Lease, 1 clock: Instant, 2 ticket: Ticket, 3 disk_time: Duration, 4 sync_age: Duration, 5 batches: u64,
             6 queue: Duration, 7 vouches_for: Duration, 8 lacks_peers: Sparse<bool>, 9 missed: Sparse<Duration>,
         },
+        180 Eras(0 eras: Eras),
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
@@ -126,6 +131,7 @@ forms! {
         7 Released, 8 Promised(0 grant: GrantId, 1 promise: Box<Promise>),
         9 Accepted(0 version: Version, 1 batches: u64, 2 audiences: Option<Audiences>),
         10 Fetched(0 serial: u64, 1 data: Option<Data>), 11 RecallLease(0 part: Part, 1 serial: u64),
+        180 EraEnded(0 version: Version),
         12 WritersFirst(0 term: TermId),
         13 CannotPromise(0 grant: GrantId), 21 MovedUp(0 term: TermId), 30 CatchingUp,
         14 Notice(0 sender: ClientId, 1 notice: Box<Notice>), 15 Notified(0 notified: Notified), 16 Dropped,
@@ -150,6 +156,8 @@ forms! {
         20 Testimony, 21 Ledger(0 from: (ClientId, u16)), 22 Debts(0 page: DebtsOf), 23 Arrears(0 debts: Vec<OpId>),
         24 Stints { 0 slot: u16, 1 back_from: u32 }, 34 GiveUp(0 last_kept_at: Instant), 35 EndDispute(0 number: u64),
         32 KeepCopy(0 order: u64), 33 Admit,
+        180 Eras(0 eras: Eras), 181 Cut(0 era: Era, 1 step: Cut), 182 Frozen(0 inode: InodeId, 1 era: Era),
+        183 ReadFrozen(0 inode: InodeId, 1 version: Version, 2 want: Want),
         13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
     struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }
@@ -164,6 +172,7 @@ forms! {
         5 Inspected(0 inspected: Vec<Inspected>), 6 Copied(0 version: Version, 1 data: Data),
         7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
         9 Claims(0 claims: Vec<Claim>), 10 Done, 11 Unable,
+        180 Eras(0 eras: Eras), 181 Frozen(0 frozen: Box<Frozen>),
         20 Testimony(0 testimony: Box<Testimony>), 21 Ledger(0 page: LedgerPage), 22 Debts(0 debts: Vec<OpId>),
         23 Arrears(0 arrears: Arrears), 24 Stints(0 stints: Vec<Stint>), 32 KeptCopy(0 outcome: KeptCopy),
         12 Probed {
@@ -175,7 +184,13 @@ forms! {
         0 replica_state: ReplicaState, 1 voter: Option<BootId>, 2 metadata: Metadata,
         3 recovery_entry_metadata: Option<Metadata>, 4 referenced: bool, 5 absent: Vec<ClientId>,
         6 given_up: Vec<AdvisoryLockId>, 7 locks: Vec<AdvisoryLockId>, 8 report_lag: Duration, 9 is_impaired: bool,
-        14 missed: Option<Vec<ClientId>>,
+        14 missed: Option<Vec<ClientId>>, 15 has_history: Sparse<bool>,
+    }
+    struct Eras for snapshot::Eras { 0 newest: Era, 1 decided: Era, 2 live: Set<Era> }
+    enum Cut for snapshot::Cut { 0 Announce(0 pause: Duration), 1 Close, 2 Open }
+    enum Frozen for snapshot::Frozen {
+        0 Dead, 1 Lost, 2 Unsettled,
+        3 At { 0 version: Version, 1 metadata: Metadata, 2 recovery: Option<Version>, 3 until: Option<Era> },
     }
     struct Health for query::Health {
         0 participation: Participation, 1 loss: Option<Loss>, 2 finished_pass: u64, 3 behind: u64,
@@ -209,7 +224,6 @@ forms! {
     pub struct Level(u16) for level::Level;
     struct Release for level::Release { 0 number: ReleaseNumber, 1 level: Level }
     struct ReleaseNumber for level::ReleaseNumber { 0 major: u16, 1 minor: u16, 2 patch: u16 }
-    struct Era(u32) for id::Era;
     struct ProjectId(u32) for id::ProjectId;
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
     struct Change for entry::Change<FRAGMENT> {
@@ -299,6 +313,7 @@ forms! {
     pub struct AdvisoryLockId for metadata::AdvisoryLockId { 0 client: ClientId, 1 serial: u64 }
     pub struct SetId(u16) for id::SetId;
     pub struct ServerId(u16) for id::ServerId;
+    pub struct Era(u32) for id::Era;
     pub enum LogError for error::LogError {
         0 Gone(0 inode: InodeId), 1 Full(0 set: SetId), 2 Reclaiming(0 set: SetId),
         3 ReadOnly { 0 set: SetId, 1 down: Vec<ServerId> }, 4 Unreachable { 0 set: SetId, 1 down: Vec<ServerId> },

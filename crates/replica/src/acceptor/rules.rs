@@ -26,6 +26,10 @@ pub(super) enum Obstacle {
     Predecessor { prev: Version, last: Version },
     #[error("the entries before it to be committed")]
     Commit,
+    #[error("its era to be opened")]
+    Era,
+    #[error("nothing, since a cut has ended its era")]
+    EraEnded,
     #[error("memory, because unsettled inodes take too much")]
     TooMuchUnsettled,
     #[error("room, because the disk is full or its checkpoints lag")]
@@ -47,7 +51,10 @@ pub(super) fn may_prepare(entry: &LogEntry, state: ReplicaState, copy: &Replica)
         let bytes: usize = copy.prepared.iter().map(|earlier| recovery_weight(earlier)).sum();
         let fits = copy.prepared.len() < PREPARED_MAX && bytes + recovery_weight(entry) <= PREPARED_BYTES_MAX;
         // A recovery adopts a prepared recovery entry as it is, and so would lose whatever had been built on it.
-        ensure(fits && !state.recovery_entry, Obstacle::Commit)
+        // And it merges the entries that it keeps, so those must be of one era.
+        let era = |entry: &LogEntry| entry.change.metadata.tag.era;
+        let begins_era = copy.prepared.last().is_some_and(|last| era(last) != era(entry));
+        ensure(fits && !state.recovery_entry && !begins_era, Obstacle::Commit)
     }
 }
 

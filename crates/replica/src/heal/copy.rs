@@ -1,6 +1,6 @@
 //! Copying an inode from the other servers: the items whose values differ, and the stripes whose versions differ.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,8 +17,9 @@ use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
 use sixfold_protocol::{
     DATA_FRAGMENTS, FRAGMENT, InodeId, SET_SIZE, ServerId, Version, code, unless_planted,
 };
-use sixfold_store::{Extents, Patch, WalRecord};
+use sixfold_store::{At, Deferred, Extents, Patch, WalRecord};
 
+use super::history::Route;
 use super::{Healer, Result, RetryReason};
 use crate::node::Local;
 
@@ -54,6 +55,8 @@ pub(super) struct Copier<'a> {
     lost: RangeSet<u64>,
     /// The leader through which the sources are read, if they are not asked directly.
     relay: Option<LinkId>,
+    /// The target is a snapshot's, so exactly that version is wanted.
+    is_frozen: bool,
     steps: u64,
 }
 
@@ -78,6 +81,7 @@ impl<'a> Copier<'a> {
             is_committed: false,
             lost: RangeSet::new(),
             relay: None,
+            is_frozen: false,
             steps: 0,
         }
     }
@@ -92,6 +96,11 @@ impl<'a> Copier<'a> {
 
     pub(super) fn through(self, leader: LinkId) -> Self {
         Self { relay: Some(leader), ..self }
+    }
+
+    pub(super) fn frozen(self, route: Route) -> Self {
+        let relay = if let Route::Relay(leader) = route { Some(leader) } else { None };
+        Self { is_frozen: true, relay, ..self }.committed(true).salvaging(route == Route::Salvage)
     }
 
     /// Commits the prepared entries of which the target still has a stripe. A repair would drop them, and after
@@ -156,7 +165,7 @@ impl<'a> Copier<'a> {
         self.healer.with_local(|local| {
             let newest = local.buffer(self.inode).and_then(|buffer| buffer.committed().next_back());
             let has_room = local.store().has_room() && local.store().has_room_to_follow(STEP as usize);
-            if let Some(newest) = newest.filter(|newest| *newest > self.target && has_room)
+            if let Some(newest) = newest.filter(|newest| *newest > self.target && has_room && !self.is_frozen)
                 && learn_buffered(
                     local,
                     self.inode,
@@ -203,6 +212,34 @@ impl<'a> Copier<'a> {
                 local.log(inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }))
             })?;
             self.healer.pace(self.inode).await?;
+        }
+        is_whole.then_some(()).ok_or(RetryReason::Unrepairable)
+    }
+
+    /// The same for a kept version. `mended` has the stripes and their versions that need no more.
+    pub(super) async fn mend_kept(mut self, stripes: Range<u64>, mended: &mut BTreeSet<(u64, u64)>) -> Result<()> {
+        let (Self { healer, inode, target, .. }, mut is_whole) = (&self, true);
+        let (healer, inode, at) = (*healer, *inode, At::Frozen(*target));
+        self.awaits = Awaits::AllPeers;
+        for step in steps(&RangeSet::from_iter([stripes])) {
+            let Some(read) = healer.with_local(|local| local.fragments(inode, at, step.clone()))? else { break };
+            let ours = healer.load(Deferred::new(read.needs_disk(), || read.load())).await?;
+            let is_new = |stripe: &u64| ours.version(*stripe).is_some_and(|it| mended.insert((*stripe, it)));
+            let lost = lost_stripes(&ours).into_iter().flatten().filter(is_new);
+            let wanted: RangeSet<u64> = lost.map(|stripe| stripe..stripe + 1).collect();
+            if wanted.is_empty() {
+                continue;
+            }
+            if !self.has_room_to_follow(step.clone().count()) {
+                return Err(RetryReason::Full);
+            }
+            let rebuilt = self.rebuild(step, &wanted).await?.fragment_range;
+            is_whole &= lost_stripes(&rebuilt).is_empty();
+            if !rebuilt.fragments.is_empty() {
+                healer.local().stats().repaired_fragments += rebuilt.fragments.count() as u64;
+                healer.with_local(|local| local.log(inode, WalRecord::Mend(rebuilt)))?;
+                healer.pace(inode).await?;
+            }
         }
         is_whole.then_some(()).ok_or(RetryReason::Unrepairable)
     }
@@ -391,14 +428,16 @@ impl<'a> Copier<'a> {
     /// Reads at the target or later, and says at which version.
     async fn read(&self, source: ServerId, want: Want) -> Option<(Version, Data)> {
         let Self { healer, inode, target, .. } = *self;
+        let subject = if self.is_frozen { Subject::FrozenData } else { Subject::Data };
+        let query = if self.is_frozen { Query::ReadFrozen } else { Query::Copy };
         match self.relay {
             Some(leader) => {
-                match healer.ask_through(leader, inode, source, Subject::Data(target, want)).await? {
+                match healer.ask_through(leader, inode, source, subject(target, want)).await? {
                     Finding::Data(data) => Some((target, data)),
                     _ => None,
                 }
             }
-            None => match healer.ask(source, Query::Copy(inode, target, want)).await? {
+            None => match healer.ask(source, query(inode, target, want)).await? {
                 (_, Answer::Copied(at, data)) => Some((at, data)),
                 _ => None,
             },
@@ -457,6 +496,9 @@ pub(super) fn learn_buffered(
     else {
         return Ok(false);
     };
+    if !entries.iter().all(|entry| local.gate().may_learn(entry.change.metadata.tag.era)) {
+        return Ok(false);
+    }
     entries.into_iter().try_for_each(|entry| local.log(inode, WalRecord::Learn(entry))).map(|()| true)
 }
 

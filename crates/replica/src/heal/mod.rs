@@ -10,6 +10,7 @@ mod anti_entropy;
 mod audit;
 mod backlog;
 mod copy;
+mod history;
 mod ledger;
 mod progress;
 mod quarantine;
@@ -36,6 +37,7 @@ use sixfold_protocol::{InodeId, Instant, ServerId, SetId};
 use sixfold_store::Deferred;
 
 pub(crate) use self::backlog::Backlog;
+pub(crate) use self::history::Chores;
 pub(crate) use self::quarantine::has_copies_that_expire;
 pub use self::unsettled::{Abandoned, Collector};
 use crate::node::{Local, ServerState};
@@ -121,6 +123,7 @@ pub(crate) struct Healer {
     id: ServerId,
     node: Arc<Mutex<ServerState>>,
     peers: Arc<dyn Peers>,
+    collector: Arc<dyn Collector>,
 }
 
 impl Healer {
@@ -131,7 +134,7 @@ impl Healer {
         peers: Arc<dyn Peers>,
         collector: Arc<dyn Collector>,
     ) -> Self {
-        let healer = Self { id, node, peers };
+        let healer = Self { id, node, peers, collector: collector.clone() };
         healer.spawn(healer.clone().run_anti_entropy());
         healer.spawn(healer.clone().watch_unsettled(collector));
         healer.spawn(healer.clone().erase_tombstones_for_ever());
@@ -159,6 +162,7 @@ impl Healer {
         {
             self.spawn(self.clone().repair_wanted(inode));
         }
+        self.start_chores(local);
         if local.backlog().begin_naming() {
             self.spawn(self.clone().name_unrepairable());
         }
@@ -265,6 +269,7 @@ impl Healer {
         }
         let inode = match query {
             Query::Copy(inode, ..) | Query::RecoveryEntry(inode) => inode,
+            Query::Frozen(inode, _) | Query::ReadFrozen(inode, ..) => inode,
             Query::Inspect(ref inodes) if inodes.len() == 1 => inodes[0],
             _ => return Some((server, self.peers.ask(server, query).await?)),
         };

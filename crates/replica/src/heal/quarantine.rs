@@ -46,7 +46,7 @@ pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<boo
     let agrees = committed == Version::ZERO && !partial && has_prepared_deletion(replica);
     if has_no_trace(&replica.replica_state)
         || replica.quarantined.is_some()
-        || replica.is_tombstone()
+        || replica.is_deleted()
         || agrees
     {
         return Ok(true);

@@ -15,6 +15,7 @@ use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
 use sixfold_protocol::{DATA_FRAGMENTS, InodeId, ServerId, Version};
 
 use super::copy::Copier;
+use super::history::Route;
 use super::repair::{
     Found, begin_repair, decided_version, finish_repair, is_behind, learn_recovery_entry, whole,
 };
@@ -27,7 +28,7 @@ impl Healer {
         let offer = self.local().take_relay_offer(inode);
         offer.filter(|(_, offer)| {
             let is_in_use = |local: &mut Local| {
-                local.copy(inode).map(|copy| copy.quarantined.is_none() && !copy.is_tombstone())
+                local.copy(inode).map(|copy| copy.quarantined.is_none() && !copy.is_deleted())
             };
             self.needs_relay()
                 && self.others().iter().filter(|peer| offer.sources[peer.slot()]).count() >= DATA_FRAGMENTS
@@ -98,6 +99,7 @@ impl Healer {
         if !self.with_local(|local| begin_repair(local, inode, target))? {
             return Ok(Found::InSync);
         }
+        self.copy_history(inode, &metadata, Route::Relay(link)).await?;
         let (reached, horizon) = Copier::new(self, inode, target, sources)
             .through(link)
             .committed(is_committed)
@@ -128,6 +130,7 @@ impl Healer {
             return Ok(false);
         }
         let entry = self.local().buffer(inode).and_then(|buffer| buffer.get(version).cloned());
+        let entry = entry.filter(|entry| self.local().gate().may_learn(entry.change.metadata.tag.era));
         let entry = entry.filter(|entry| entry.is_recovery_entry()).ok_or(RetryReason::TooFewSources)?;
         self.check_room()?;
         self.with_local(|local| learn_recovery_entry(local, inode, (*entry).clone()))
@@ -155,5 +158,5 @@ fn may_follow(local: &mut Local, inode: InodeId, target: Version) -> crate::Resu
     let committed = copy.replica_state.committed;
     let is_later =
         target > committed && target.seq > committed.seq || target == committed && target != Version::ZERO;
-    Ok(is_later && copy.quarantined.is_none() && !copy.is_tombstone())
+    Ok(is_later && copy.quarantined.is_none() && !copy.is_deleted())
 }

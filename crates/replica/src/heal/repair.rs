@@ -20,6 +20,7 @@ use sixfold_protocol::{
 use sixfold_store::{Replica, WalRecord};
 
 use super::copy::{Copier, learn_buffered};
+use super::history::Route;
 use super::quarantine::{quarantine, restore};
 use super::{Healer, Result, RetryReason, View};
 use crate::node::Local;
@@ -108,6 +109,7 @@ impl Healer {
     pub(super) async fn repair_wanted(self, inode: InodeId) {
         let result = match self.repair(inode).await {
             Ok(Found::InSync) => self.repair_fragments(inode).await,
+            Ok(Found::Deleted) if self.is_retired(inode) => self.repair_fragments(inode).await,
             // No peer has the fragments of a copy in quarantine. If it is ever restored, the scrub finds its damage again.
             Ok(Found::Deleted) => return self.local().backlog().unclaim_deleted(inode),
             Err(reason) => Err(reason),
@@ -219,7 +221,9 @@ impl Healer {
         }
         // A target that no peer has committed is a recovery entry on four servers, and still needs a fifth copy.
         let committed = whole(views).any(|(_, view)| view.replica_state.committed == target);
+        let route = if *is_salvage { Route::Salvage } else { Route::Direct };
         if metadata.life == Life::Gone {
+            self.copy_history_of_deleted(inode, &metadata, route).await?;
             return self.with_local(|local| adopt_tombstone(local, inode, target, metadata, committed));
         }
         // What an old store has only prepared may have been committed since, and deleted.
@@ -286,6 +290,7 @@ impl Healer {
         if !self.with_local(|local| begin_repair(local, inode, target))? {
             return Ok(Found::InSync);
         }
+        self.copy_history(inode, &metadata, route).await?;
         let copier = Copier::new(self, inode, target, sources).salvaging(*is_salvage).committed(committed);
         let (reached, horizon) = match copier.all_that_differs().await {
             // A lost stripe would wait for the other new store's fragment, which a partial copy never gives.
@@ -324,10 +329,8 @@ impl Healer {
         for stripes in damaged {
             let committed = self.with_local(|local| Ok(local.copy(inode)?.replica_state.committed))?;
             if committed != Version::ZERO {
-                match Copier::new(self, inode, committed, self.others())
-                    .repair_fragments(stripes.clone())
-                    .await
-                {
+                let head = Copier::new(self, inode, committed, self.others()).repair_fragments(stripes.clone());
+                match head.await.and(self.mend_history(inode, stripes.clone()).await) {
                     Err(RetryReason::Unrepairable) => {
                         is_unrepairable = true;
                         continue;
@@ -482,6 +485,10 @@ pub(super) fn finish_repair(
         if horizon > reached && !learn_buffered(local, inode, reached, horizon)? {
             return Ok(false);
         }
+        // A blend cannot be kept, so the next try copies the version that an era has ended on.
+        if local.copy(inode)?.metadata.tag.era != metadata.tag.era {
+            return Ok(false);
+        }
         local.stats().repairs_bridged += 1;
         metadata = local.copy(inode)?.metadata.clone();
     }
@@ -506,7 +513,7 @@ fn adopt_tombstone(
     // A recovery that finds only blank logs numbers its deletion from the start, so a stale copy may have a higher version.
     let copy = local.copy(inode)?;
     let ReplicaState { committed: reached, last, .. } = copy.replica_state;
-    if !copy.is_tombstone() && (reached > version || last > version && !has_prepared_deletion(copy)) {
+    if !copy.is_deleted() && (reached > version || last > version && !has_prepared_deletion(copy)) {
         local.restate(inode, WalRecord::Discard)?;
     }
     let ours = local.copy(inode)?.replica_state;

@@ -55,6 +55,9 @@ pub trait Collector: Send + Sync {
     /// Whether that work deletes the inode, unless a peer knows it to be open.
     fn may_delete(&self, abandoned: &Abandoned) -> bool;
 
+    /// Takes an inode's lock, and so recovers its log if that needs it.
+    fn settle(&self, inode: InodeId) -> BoxFuture<'_, ()>;
+
     /// Finishes that work by ordinary operations, and returns how many succeeded. What fails is found again. This
     /// server's copy is up to date, and `views` has those of at least four peers.
     ///

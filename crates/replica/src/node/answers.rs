@@ -12,7 +12,7 @@ use sixfold_store::Deferred;
 use super::ServerState;
 use crate::jobs::Lister;
 use crate::sync_point::SyncPoint;
-use crate::{Result, operator, queries};
+use crate::{Result, frozen, operator, queries};
 
 impl ServerState {
     pub(super) fn handle_query(&mut self, link: LinkId, serial: u64, query: Query) -> Result<()> {
@@ -21,7 +21,7 @@ impl ServerState {
             self.outbox.reply(link, Reply::Answer(serial, Answer::Unable));
             return Ok(());
         }
-        let mut shown = queries::shown_by(&query, &self.store);
+        let mut shown = queries::shown_by(&query, &self.store, self.peering.id().set());
         let answer = match query {
             Query::Greet(greeting) => self.handle_greet(link, &greeting),
             Query::Compare(digests) => queries::compare(&context!(self), &digests),
@@ -32,6 +32,14 @@ impl ServerState {
             Query::RecoveryEntry(inode) => queries::recovery_entry(&mut context!(self), inode)?,
             Query::Copy(inode, oldest, want) => {
                 return self.shard.reads.copy(&mut context!(self), link, serial, inode, oldest, want);
+            }
+            Query::Eras(dead) => self.handle_dead_eras(dead)?,
+            Query::Cut(era, step) => self.handle_cut(era, step)?,
+            Query::Frozen(..) if !self.admission.serves(self.sessions.host(link).is_some()) => Answer::Unable,
+            Query::Frozen(inode, era) => frozen::find(&mut context!(self), inode, era)?
+                .map_or(Answer::Unable, |found| Answer::Frozen(Box::new(found))),
+            Query::ReadFrozen(inode, at, want) => {
+                return self.shard.reads.read_frozen(&mut context!(self), link, serial, inode, at, want);
             }
             Query::Health => Answer::Health(Box::new(self.health())),
             Query::Activity => {

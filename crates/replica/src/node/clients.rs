@@ -74,6 +74,7 @@ impl ServerState {
             if self.findings.reported.is_some() {
                 self.outbox.reply(link, Reply::Lagging(self.findings.reported));
             }
+            self.send_eras(link);
             self.outbox.reply(link, Reply::Welcome);
         }
     }

@@ -21,12 +21,13 @@ use sixfold_protocol::query::Inspected;
 use sixfold_protocol::relay::{Finding, Offer, Question, Signed, Subject};
 use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, SET_SIZE, ServerId, SetId, Version};
-use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
+use sixfold_store::{At, Deferred, Extents, InventoryRows, Read, Replica, Store, TombstoneBatch, WalRecord};
 
 use super::ServerState;
 use crate::acceptor::Buffer;
 use crate::audit::{Audit, Moment};
-use crate::heal::Backlog;
+use crate::era_gate::EraGate;
+use crate::heal::{Backlog, Chores};
 use crate::laggards::Findings;
 use crate::peering::Peering;
 use crate::surrenders::Surrenders;
@@ -55,6 +56,14 @@ impl<'a> Local<'a> {
 
     pub(crate) fn stats(&mut self) -> &mut Stats {
         &mut self.0.stats
+    }
+
+    pub(crate) fn chores(&mut self) -> &mut Chores {
+        &mut self.0.shard.acceptor.chores
+    }
+
+    pub(crate) fn gate(&self) -> &EraGate {
+        &self.0.gate
     }
 
     // Reading.
@@ -89,6 +98,10 @@ impl<'a> Local<'a> {
     ) -> Result<Option<Deferred<Extents>>> {
         let committed = self.copy(inode)?.replica_state.committed;
         self.0.store.extents(inode, committed, stripes)
+    }
+
+    pub(crate) fn fragments(&mut self, inode: InodeId, at: At, stripes: Range<u64>) -> Result<Option<Read>> {
+        self.0.store.fragments(inode, at, stripes)
     }
 
     pub(crate) fn inventory(&mut self, rows: InventoryRows) -> Result<inventory::Page> {

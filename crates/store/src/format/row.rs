@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use sixfold_protocol::id::Era;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::ledger::Lane;
 use sixfold_protocol::query::bucket_of;
@@ -52,6 +53,14 @@ pub(crate) enum Kind {
     Debt = 22,
     /// A slot and a number: that [stint](super::StintRow).
     Stint = 23,
+    /// A bucket, an inode, a [layer](crate::kept) and an item's key: the [item or its absence](super::KeptItem).
+    KeptItem = 40,
+    /// A bucket, an inode, a layer and the stripe at which a span or a hole ends: [that](super::LayerSpan).
+    KeptSpan = 41,
+    /// The era in which a kept version was left, and its inode: the [version](super::Keep).
+    KeptVersion = 42,
+    /// Nothing: what the store knows of the [eras](super::Eras).
+    Eras = 43,
 }
 
 /// A longer span is stored as several. So a search for the spans of some stripes knows at which key to stop, and does
@@ -60,6 +69,9 @@ pub(crate) const SPAN_STRIPES_MAX: u64 = 256;
 
 /// The bytes before an item's key or a span's end.
 pub(crate) const INODE_PREFIX: usize = 1 + size_of::<u16>() + size_of::<InodeId>();
+
+/// The same in a layer.
+pub(crate) const LAYER_PREFIX: usize = INODE_PREFIX + size_of::<u32>();
 
 fn key(kind: Kind, rest: &[u8]) -> Vec<u8> {
     [&[kind as u8], rest].concat()
@@ -149,8 +161,42 @@ pub(crate) fn spans(inode: InodeId, stripes: &Range<u64>) -> Range<Vec<u8>> {
 
 /// The inode whose span has this key, if it is the key of a span.
 pub(crate) fn span_owner(key: &[u8]) -> Option<InodeId> {
-    let prefix = key.get(..INODE_PREFIX).filter(|prefix| prefix[0] == Kind::Span as u8)?;
+    owner(Kind::Span, key)
+}
+
+/// The same for a span in a layer.
+pub(crate) fn kept_span_owner(key: &[u8]) -> Option<InodeId> {
+    owner(Kind::KeptSpan, key)
+}
+
+fn owner(kind: Kind, key: &[u8]) -> Option<InodeId> {
+    let prefix = key.get(..INODE_PREFIX).filter(|prefix| prefix[0] == kind as u8)?;
     Some(InodeId(u64::from_be_bytes(*prefix.last_chunk()?)))
+}
+
+pub(crate) fn kept_item(inode: InodeId, layer: u32, item: &Key) -> Vec<u8> {
+    in_bucket(Kind::KeptItem, inode, &[&layer.to_be_bytes(), &item.0[..]].concat())
+}
+
+pub(crate) fn kept_items(inode: InodeId, layer: u32, keys: &Range<Key>) -> Range<Vec<u8>> {
+    kept_item(inode, layer, &keys.start)..kept_item(inode, layer, &keys.end)
+}
+
+pub(crate) fn kept_span(inode: InodeId, layer: u32, end: u64) -> Vec<u8> {
+    in_bucket(Kind::KeptSpan, inode, &[&layer.to_be_bytes()[..], &end.to_be_bytes()].concat())
+}
+
+/// The spans and holes of a layer that have a stripe from this one on.
+pub(crate) fn kept_spans(inode: InodeId, layer: u32, from: u64) -> Range<Vec<u8>> {
+    after(&kept_span(inode, layer, from))..after(&kept_span(inode, layer, u64::MAX))
+}
+
+pub(crate) fn kept_version(until: Era, inode: InodeId) -> Vec<u8> {
+    key(Kind::KeptVersion, &[&until.0.to_be_bytes()[..], &inode.0.to_be_bytes()].concat())
+}
+
+pub(crate) fn eras() -> Vec<u8> {
+    key(Kind::Eras, &[])
 }
 
 /// The least key above this one.

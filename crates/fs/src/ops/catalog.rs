@@ -1,0 +1,144 @@
+//! The catalog of snapshots. It is an item of set 0's counter, which no mount may lock.
+
+use bytes::Bytes;
+use serde::Deserialize;
+use sixfold_log::{COPY_BYTES, Properties};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::id::Era;
+use sixfold_protocol::snapshot::{Eras, SNAPSHOTS_MAX};
+use sixfold_protocol::validate::{Checked, Sender, ensure};
+use sixfold_protocol::{InodeId, WallTime, wire};
+
+use super::{Operation, Step, View};
+use crate::item::Family;
+use crate::{Conflict, Error};
+
+/// The most bytes in a snapshot's name.
+pub const SNAPSHOT_NAME_BYTES_MAX: usize = 64;
+
+/// A snapshot of the volume.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Snapshot {
+    /// The era that its cut has ended.
+    pub era: Era,
+    pub name: String,
+    pub taken_at: WallTime,
+    /// The schedule has taken it, and may delete it.
+    pub is_scheduled: bool,
+}
+
+impl Snapshot {
+    /// Whether a name is fit for a directory, and for a shell.
+    pub fn is_name(name: &str) -> bool {
+        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_.:+@".contains(it);
+        name.starts_with(|it: char| it.is_ascii_alphanumeric())
+            && name.len() <= SNAPSHOT_NAME_BYTES_MAX
+            && name.chars().all(is_plain)
+    }
+}
+
+/// All the snapshots.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Catalog {
+    /// No era below this can still be listed.
+    pub decided: Era,
+    /// The oldest is first.
+    pub snapshots: Vec<Snapshot>,
+}
+
+impl Catalog {
+    /// The snapshot with this name.
+    pub fn find(&self, name: &[u8]) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|snapshot| snapshot.name.as_bytes() == name)
+    }
+
+    /// What the servers need to know of it.
+    pub fn eras(&self) -> Eras {
+        Eras { newest: Era(0), decided: self.decided, live: self.snapshots.iter().map(|it| it.era).collect() }
+    }
+
+    /// Fails unless there is room for a snapshot with this name.
+    pub(crate) fn check_room(&self, name: &str) -> Result<(), Error> {
+        match self.find(name.as_bytes()) {
+            Some(_) => Err(Error::Exists),
+            None if self.snapshots.len() >= SNAPSHOTS_MAX => Err(Error::TooManyLinks),
+            None => Ok(()),
+        }
+    }
+
+    fn of(inode: &mut View) -> Step<Self> {
+        if inode.id() != InodeId::VOLUME {
+            return Err(Error::Invalid.into());
+        }
+        let key = Family::Catalog.key(&[]);
+        Ok(inode.item(&key)?.map(|value| inode.decode(&key, &value)).transpose()?.unwrap_or_default())
+    }
+}
+
+/// Gives the encoded [`Catalog`].
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct ReadCatalog;
+
+impl Operation for ReadCatalog {
+    type Output = Bytes;
+    const PROPERTIES: Properties =
+        Properties { needs_home: true, prefers_home: true, reply_bytes: COPY_BYTES, ..Properties::READ };
+    no_limits!();
+
+    fn apply(&self, inode: &mut View) -> Step<Bytes> {
+        Ok(wire::encode(&Catalog::of(inode)?).into())
+    }
+}
+
+/// Changes the [`Catalog`], and gives it encoded. No era comes twice, so a change that is repeated late does nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub enum EditCatalog {
+    /// Lists a snapshot whose cut has succeeded, unless its era has been decided.
+    Publish(Snapshot),
+    /// Gives up on the cuts of all eras below this one that have not been published.
+    Abandon(Era),
+    Delete(Vec<Era>),
+}
+
+impl Operation for EditCatalog {
+    type Output = Bytes;
+    const PROPERTIES: Properties = Properties {
+        prefers_home: true,
+        waits_for_room: true,
+        reply_bytes: COPY_BYTES,
+        ..Properties::IDEMPOTENT_WRITE
+    };
+
+    fn validate(&self, sender: Sender) -> Checked {
+        sender.needs(Role::Admin)?;
+        match self {
+            Self::Publish(Snapshot { era: _, name, taken_at: _, is_scheduled: _ }) => {
+                ensure(Snapshot::is_name(name), "that is no name for a snapshot")
+            }
+            Self::Abandon(_) | Self::Delete(_) => Ok(()),
+        }
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Bytes> {
+        let old = Catalog::of(inode)?;
+        let mut new = old.clone();
+        match self {
+            Self::Publish(snapshot) if old.snapshots.contains(snapshot) => {}
+            Self::Publish(snapshot) => {
+                old.check_room(&snapshot.name)?;
+                if snapshot.era < old.decided {
+                    return Err(Error::Conflict(Conflict::Outdated).into());
+                }
+                new.decided = snapshot.era.next();
+                new.snapshots.push(snapshot.clone());
+            }
+            Self::Abandon(era) => new.decided = old.decided.max(*era),
+            Self::Delete(eras) => new.snapshots.retain(|snapshot| !eras.contains(&snapshot.era)),
+        }
+        let encoded = Bytes::from(wire::encode(&new));
+        if new != old {
+            inode.store_item(Family::Catalog.key(&[]), Some(encoded.clone()));
+        }
+        Ok(encoded)
+    }
+}

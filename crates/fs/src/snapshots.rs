@@ -1,0 +1,92 @@
+//! Snapshots of the whole volume. `docs/design/snapshots.md` has the rules.
+//!
+//! Whoever [takes] one makes its cut, and then lists it in the [`Catalog`]. A [`Reader`] reads any of them.
+//!
+//! [takes]: take
+
+mod cut;
+mod reader;
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use sixfold_protocol::id::Era;
+use sixfold_protocol::query::Query;
+use sixfold_protocol::snapshot::{PAUSE, PAUSE_MAX};
+use sixfold_protocol::{InodeId, SetId, wire};
+
+pub use self::reader::Reader;
+pub use crate::ops::{Catalog, Snapshot};
+use crate::ops::{EditCatalog, Operation, ReadCatalog};
+use crate::{Client, Conflict, Error, LogError, Result};
+
+/// Each cut that fails has held the writers up, so there are only a few, with a rest between them.
+const CUTS_MAX: u32 = 5;
+const CUT_REST: Duration = Duration::from_millis(100);
+
+/// The snapshots that there are.
+pub async fn catalog(client: &Client) -> Result<Catalog> {
+    on_catalog(client, ReadCatalog).await
+}
+
+/// Takes a snapshot. It needs an administrator's or a server's credential, and five servers of every set.
+pub async fn take(client: &Client, name: &str, is_scheduled: bool) -> Result<Snapshot> {
+    if !Snapshot::is_name(name) {
+        return Err(Error::Invalid);
+    }
+    let mut tries = 0;
+    loop {
+        let listed = catalog(client).await?;
+        listed.check_room(name)?;
+        let era = cut::prepare(client, &listed).await?;
+        let published = match cut::make(client, era, PAUSE_MAX.min(PAUSE * (1 << tries))).await {
+            Ok(()) => {
+                let snapshot = Snapshot { era, name: name.into(), taken_at: client.wall(), is_scheduled };
+                edit(client, EditCatalog::Publish(snapshot.clone())).await.map(|_| snapshot)
+            }
+            Err(error) => Err(error),
+        };
+        tries += 1;
+        match published {
+            Err(Error::Conflict(Conflict::Outdated) | Error::Log(LogError::Stalled(_))) if tries < CUTS_MAX => {
+                // Two that cut at the same moments would go on spoiling each other's cuts.
+                client.sleep(CUT_REST.mul_f32((client.draw() % 256) as f32 / 128.0) * tries).await;
+            }
+            Err(Error::Conflict(_)) => return Err(LogError::Stalled(InodeId::VOLUME).into()),
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Deletes snapshots. The servers then free what only those have held.
+pub async fn delete(client: &Client, eras: Vec<Era>) -> Result<Catalog> {
+    edit(client, EditCatalog::Delete(eras)).await
+}
+
+/// Tells a set's servers which eras are dead, in case they have missed that. An era that was `unlisted` at the last call, and
+/// still is, belongs to a cut whose maker has failed. Returns the catalog.
+pub async fn remind(client: &Client, set: SetId, unlisted: &mut Era) -> Result<Catalog> {
+    let mut listed = catalog(client).await?;
+    if listed.decided < *unlisted {
+        listed = on_catalog(client, EditCatalog::Abandon(*unlisted)).await?;
+    }
+    *unlisted = client.era(set);
+    tell(client, [set], &listed).await;
+    Ok(listed)
+}
+
+async fn edit(client: &Client, edit: EditCatalog) -> Result<Catalog> {
+    let listed = on_catalog(client, edit).await?;
+    tell(client, cut::sets(client), &listed).await;
+    Ok(listed)
+}
+
+/// One server of a set is enough, since it tells its peers.
+async fn tell(client: &Client, sets: impl IntoIterator<Item = SetId>, listed: &Catalog) {
+    let tell_set = |set: SetId| cut::ask_until(client, set.servers(), Query::Eras(listed.eras()), 1);
+    join_all(Vec::from_iter(sets.into_iter().map(tell_set))).await;
+}
+
+async fn on_catalog(client: &Client, op: impl Operation<Output = bytes::Bytes>) -> Result<Catalog> {
+    wire::decode(&client.apply(InodeId::VOLUME, op).await?).map_err(|_| LogError::Damaged(InodeId::VOLUME).into())
+}

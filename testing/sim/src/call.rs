@@ -18,7 +18,7 @@ use crate::check::LockContext;
 use crate::file_lock::{Conflict, LockCall, Verb};
 use crate::ink::Ink;
 
-const XATTR: Bytes = Bytes::from_static(b"user.note");
+pub(crate) const XATTR: Bytes = Bytes::from_static(b"user.note");
 
 /// The workload's own name for an inode, stored as its owner. Unlike the id, it is known even if
 /// the call that creates the inode never returns.
@@ -93,6 +93,8 @@ impl User {
 pub(crate) enum Call {
     /// A call on names, or a change of mode, by somebody other than root.
     As(User, Box<Call>),
+    /// What a snapshot shows of this file, or of this tree. All these reads must fit at one instant.
+    AtOnce(Handle, Vec<Observed>),
     SetMode(Handle, u16),
     Stat(Handle),
     Read(Handle, Range<u64>),
@@ -170,6 +172,7 @@ impl Call {
     pub(crate) fn subject(&self) -> Handle {
         match self {
             Self::Stat(it) | Self::Read(it, _) | Self::Xattr(it) | Self::List(it) => *it,
+            Self::AtOnce(it, _) => *it,
             Self::As(_, call) => call.subject(),
             Self::Permissions(it) | Self::SetGroup(it, _) | Self::SetMode(it, _) | Self::FileLock(it, _) => {
                 *it
@@ -209,6 +212,7 @@ impl Call {
         matches!(
             self.bare(),
             Self::Stat(_)
+                | Self::AtOnce(..)
                 | Self::Permissions(_)
                 | Self::Read(..)
                 | Self::Xattr(_)
@@ -288,6 +292,7 @@ impl Call {
         let found = |(inode, attrs): (InodeId, Attrs)| Output::Found(Handle { tag: attrs.uid, inode });
         match self {
             Self::As(user, call) => return Box::pin(call.make(&user.on(client))).await,
+            Self::AtOnce(..) => unreachable!("only the checker makes these"),
             Self::SetMode(_, mode) => {
                 client.set_attrs(inode, SetAttrs { mode: Some(mode), ..SetAttrs::default() }).await?;
             }

@@ -9,7 +9,7 @@ use sixfold_fs::ops::{Op, Vote};
 use sixfold_protocol::ClientId;
 
 use crate::call::{Call, Ending, Handle, Observed, Output};
-use crate::check::{self, Harm, LockContext, Service, Spell};
+use crate::check::{self, Harm, LockContext, Picture, Service, Spell};
 use crate::world::{NodeId, World};
 
 /// The promised bound on how late a dead client's change may land, whatever deadline the client gave it.
@@ -45,6 +45,8 @@ pub(crate) struct History {
     struck: BTreeMap<ClientId, Duration>,
     /// The faults so far, apart from stops and pauses, which the world knows of.
     pub(crate) spells: Vec<Spell>,
+    /// What each snapshot has shown, and the instant that it is to be of.
+    pub(crate) pictures: Vec<(Duration, Picture)>,
     reporter: Sender<(TaskId, Ending)>,
     endings: Receiver<(TaskId, Ending)>,
 }
@@ -58,6 +60,7 @@ impl History {
             clients: BTreeMap::new(),
             struck: BTreeMap::new(),
             spells: Vec::new(),
+            pictures: Vec::new(),
             reporter,
             endings,
         }
@@ -185,7 +188,19 @@ impl History {
             let mut calls: Vec<_> =
                 calls.iter().filter(|observed| top(&observed.call) == *part).cloned().collect();
             check::note_excuses(&mut calls, struck);
-            check::linearizable(*part, &calls)
+            check::linearizable(*part, &calls)?;
+            if self.pictures.is_empty() {
+                return Ok(());
+            }
+            for (at, picture) in &self.pictures {
+                // A read may pass a change that is still under way, which the snapshot has all the same.
+                let begun = calls.iter().filter(|it| !it.call.is_read() && it.start < *at);
+                let last_end = begun.map(|it| it.end).max().unwrap_or_default();
+                let passing = calls.iter_mut().filter(|it| it.call.is_read() && it.start < last_end);
+                passing.filter(|it| !matches!(it.call, Call::AtOnce(..))).for_each(|it| it.start = it.start.min(*at));
+                calls.push(picture.as_call(*at, *part, top));
+            }
+            check::linearizable(*part, &calls).map_err(|why| format!("a snapshot is {why}"))
         })
     }
 }

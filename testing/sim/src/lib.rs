@@ -99,6 +99,8 @@ pub enum Runs {
     Upgrades,
     /// Only one in which two sets live through many healed mishaps in turn, which no seed draws.
     Lives,
+    /// Only one in which snapshots are taken, read and deleted among any plan's faults, which no seed draws.
+    Snapshots,
 }
 
 /// What came of many seeds.
@@ -122,6 +124,7 @@ pub fn simulate(seed: u64, runs: Runs, detail: Detail) -> Report {
         Runs::Limps => run::run_limps,
         Runs::Upgrades => run::run_upgrade,
         Runs::Lives => run::run_long_life,
+        Runs::Snapshots => run::run_snapshots,
     };
     catch_unwind(|| run(seed, detail)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

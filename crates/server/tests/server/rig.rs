@@ -221,6 +221,7 @@ impl Rig {
             voter,
             recovery_entry_metadata: replica_state.recovery_entry.then_some(prepared),
             metadata: Metadata::initial(inode),
+            has_history: false,
             referenced: false,
             report_lag: Duration::ZERO,
             locks: Vec::new(),

@@ -169,6 +169,7 @@ fn inode_row() -> InodeRow {
         prepared: vec![entry(Redundancy::Whole(runs()))],
         superseded: vec![entry(Redundancy::None)],
         quarantined: Some(ReplicaState { promised: 3, ..replica_state }),
+        history: Default::default(),
     };
     InodeRow {
         inode: INODE,

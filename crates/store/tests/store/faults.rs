@@ -69,7 +69,7 @@ fn a_copy_that_is_written_off_shows_as_absent_and_comes_back_whole() {
 
         let mut store = open(&disk);
         assert_eq!(store.replica(FILE).unwrap().replica_state, Default::default());
-        assert!(store.fragments(FILE, Default::default(), 0..3).unwrap().is_none());
+        assert!(store.fragments(FILE, sixfold_protocol::Version::ZERO, 0..3).unwrap().is_none());
         let scope = Scope::of_bucket(bucket_of(FILE));
         assert_eq!(inventory(&mut store, scope.clone()).unwrap().inodes, [].into());
         let rows = store.inventory_rows(scope).load().unwrap();

@@ -59,6 +59,7 @@ impl Model {
             prepared,
             superseded,
             quarantined: self.quarantined,
+            history: Default::default(),
         }
     }
 
@@ -80,7 +81,10 @@ impl Model {
     pub(crate) fn after(mut self, inode: InodeId, record: &WalRecord) -> Self {
         self.exists = true;
         match record {
-            WalRecord::Note(_) => unreachable!("the model has no ledger"),
+            WalRecord::Note(_) | WalRecord::Eras(_) => unreachable!("the model has no ledger"),
+            WalRecord::Keep(_) | WalRecord::Unkeep(_) | WalRecord::Mend(_) => {
+                unreachable!("the model is of one version")
+            }
             WalRecord::Accept(entry) => {
                 let replaced = self.entries.iter().position(|earlier| earlier.is_recovery_entry());
                 if let Some(replaced) = replaced.filter(|_| entry.is_recovery_entry()) {

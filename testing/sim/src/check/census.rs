@@ -159,6 +159,7 @@ impl Census {
                 inode::Life::Alive(attrs) if attrs.links > 0 && is_plain && metadata.is_settled => {
                     _ = alive.insert(*inode, attrs)
                 }
+                inode::Life::Gone if copies.iter().all(|copy| copy.has_history) => {}
                 inode::Life::Unborn if state == InodeState::default() => {}
                 _ => return Err(format!("inode {inode} was never tidied: {state:?}")),
             }
@@ -208,6 +209,7 @@ mod tests {
                 voter: None,
                 metadata,
                 recovery_entry_metadata: None,
+                has_history: false,
                 referenced: false,
                 report_lag: Default::default(),
                 locks: vec![],

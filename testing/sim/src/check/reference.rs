@@ -51,6 +51,9 @@ impl Reference {
     /// The state after `observed` takes effect here, unless it could not have ended as it did.
     pub(super) fn after(&self, observed: &Observed) -> Option<Self> {
         let Observed { call, ending, referenced, .. } = observed;
+        if let Call::AtOnce(_, reads) = call {
+            return reads.iter().all(|read| self.after(read).is_some()).then(|| self.clone());
+        }
         if let Ending::Refused(Error::Gone(inode)) = ending {
             let deleted = call.handles().into_iter().find(|handle| handle.inode == *inode)?;
             let mut next = self.clone();
@@ -248,7 +251,7 @@ impl Reference {
                 }
             }
             Call::Stat(_) | Call::Read(..) | Call::Xattr(_) | Call::Lookup(_) | Call::List(_) => {}
-            Call::Permissions(_) | Call::Prune(_) | Call::FileLock(..) => {}
+            Call::Permissions(_) | Call::Prune(_) | Call::FileLock(..) | Call::AtOnce(..) => {}
         }
         self
     }

@@ -56,6 +56,7 @@ pub(super) enum Cue {
     Strike(Fault, NodeId),
     Remedy(Remedy),
     Attack(Role),
+    Snapshot,
     Nothing,
 }
 
@@ -66,6 +67,7 @@ impl Run {
         for burst in 0..self.plan.bursts {
             self.hand_out_calls();
             self.plan_faults(burst == eventful);
+            self.plan_snapshots();
             let gap =
                 if self.rng.one_in(4) { self.rng.millis(1_000..5_000) } else { self.rng.millis(5..1_000) };
             // A file lock takes longer to lose than a lease.
@@ -209,6 +211,7 @@ impl Run {
                 resumed.into_iter().for_each(|node| self.peek(node));
             }
             Cue::Attack(role) => self.world.attack(role),
+            Cue::Snapshot => self.use_snapshots(),
             Cue::Nothing => {}
         }
     }

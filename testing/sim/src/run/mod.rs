@@ -22,6 +22,7 @@ mod overtaken_rename;
 mod recovery;
 #[cfg(test)]
 mod salvage;
+mod snapshots;
 mod upgrade;
 mod wrong_folders;
 
@@ -35,6 +36,7 @@ use sixfold_protocol::timing::LEASE_MAX;
 
 use self::bursts::{Cue, Task};
 pub(crate) use self::long_life::run_long_life;
+pub(crate) use self::snapshots::run_snapshots;
 pub(crate) use self::upgrade::run_upgrade;
 use crate::agenda::Agenda;
 use crate::call::{Call, Ending, Handle, Output, Place};
@@ -72,6 +74,7 @@ struct Run {
     /// The deleted inodes that a fault beyond the budget may have brought back, without their names.
     revivable: BTreeSet<InodeId>,
     probe_ending: Option<Ending>,
+    album: Option<snapshots::Album>,
     steps: u64,
 }
 
@@ -181,6 +184,7 @@ impl Run {
             outage: None,
             revivable: BTreeSet::new(),
             probe_ending: None,
+            album: None,
             steps: 0,
         }
     }
@@ -294,7 +298,7 @@ impl Run {
             match self.world.news.pop() {
                 Some(News::Stopped(node)) => self.handle_stopped(node),
                 Some(News::Trapped(node)) => self.handle_trapped(node),
-                None => return Ok(()),
+                None => return self.hear_admins(),
             }
         }
     }

@@ -13,17 +13,19 @@ mod node;
 mod trap;
 mod votes;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_fs::{Client, Config, Locking};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::id::Era;
 use sixfold_protocol::level::Stage;
 use sixfold_protocol::machine::{Action, Event};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::query::Query;
+use sixfold_protocol::snapshot::Cut;
 use sixfold_protocol::{ClientId, Clock, InodeId, SET_SIZE, ServerId, SetId, Ticket, VolumeId, is_planted};
 
 use self::attack::ATTACKER;
@@ -93,6 +95,8 @@ pub(crate) struct World {
     pub(crate) inodes: BTreeSet<InodeId>,
     /// How many inodes servers have asked each other about.
     pub(crate) inspected: usize,
+    /// When each node began to open the era after one that it had closed. That is the instant of its snapshot.
+    pub(crate) cuts: BTreeMap<(NodeId, Era), Duration>,
     pub(crate) trace: Trace,
     pub(crate) tally: Tally,
 }
@@ -122,6 +126,7 @@ impl World {
             news: Vec::new(),
             inodes: BTreeSet::from([InodeId::VOLUME, InodeId::ROOT]),
             inspected: 0,
+            cuts: BTreeMap::new(),
             trace,
             tally: Tally::default(),
         };
@@ -534,6 +539,9 @@ impl World {
             (action, id < self.servers())
         {
             self.inspected += inodes.len();
+        }
+        if let Action::Send(_, Request::Query(_, Query::Cut(era, Cut::Open))) = action {
+            self.cuts.entry((id, *era)).or_insert(self.time.get());
         }
         let Action::Send(server, Request::Inode(inode, request)) = action else { return };
         if Attacker::owns(*inode) {

@@ -1,0 +1,251 @@
+//! `.snapshots`, a directory at the top of the mount that no listing shows, and the snapshots in it.
+//!
+//! Nothing in a snapshot changes, so its nodes need none of the mount's means of keeping the kernel right: no references,
+//! notices or page leases. They have a table and numbers of their own. Any request about one that is not served here is
+//! refused with `EROFS`.
+
+use std::ffi::OsStr;
+use std::future::ready;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{
+    Errno, FileAttr, FileHandle, FopenFlags, INodeNo, LockType, OpenFlags, ReplyAttr, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen, ReplyXattr, Request, Whence,
+};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use sixfold_fs::access_list::Access;
+use sixfold_fs::inode::{Attrs, Kind};
+use sixfold_fs::item::{DirEntry, NAME_BYTES_MAX, Name};
+use sixfold_fs::ops::{GetXattr, ListXattrs, Listed, ReadLink};
+use sixfold_fs::snapshots::{Reader, catalog};
+use sixfold_fs::{Client, Error, Rights};
+use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::id::Era;
+use sixfold_protocol::{InodeId, WallTime};
+
+use crate::attrs::file_attr;
+use crate::caller::Requester;
+use crate::dispatch::{Dispatcher, bytes};
+use crate::failure::Result;
+use crate::mount::Mount;
+use crate::ops::{dots, frozen_xattr, rights_to_open};
+use crate::reply::Reply;
+
+const FOLDER_NAME: &str = ".snapshots";
+/// The node of `.snapshots`. Those of the snapshots' files lie above it, far beyond any alias.
+const FOLDER: INodeNo = INodeNo(0b11 << 62);
+
+/// Whether a node is `.snapshots`, or is in it.
+pub(crate) fn is_frozen(node: INodeNo) -> bool {
+    node.0 >= FOLDER.0
+}
+
+/// Whether a name is that of `.snapshots`.
+pub(crate) fn is_folder(dir: INodeNo, name: &OsStr) -> bool {
+    dir == INodeNo::ROOT && name == FOLDER_NAME
+}
+
+pub(crate) struct Snapshots {
+    reader: Reader,
+    nodes: Mutex<HashMap<INodeNo, Node>>,
+}
+
+#[derive(Clone)]
+struct Node {
+    era: Era,
+    inode: InodeId,
+    access: Access,
+    lookups: u64,
+}
+
+impl Snapshots {
+    pub(crate) fn new(client: &Client) -> Self {
+        Self { reader: Reader::new(client), nodes: Mutex::default() }
+    }
+
+    pub(crate) fn forget(&self, number: INodeNo, lookups: u64) {
+        let mut nodes = self.nodes.lock();
+        if let Some(node) = nodes.get_mut(&number) {
+            node.lookups = node.lookups.saturating_sub(lookups);
+            if node.lookups == 0 {
+                nodes.remove(&number);
+            }
+        }
+    }
+
+    async fn enter(&self, era: Era, inode: InodeId) -> Result<FileAttr> {
+        let access = self.reader.access(era, inode).await?;
+        let (nodes, mut number) = (&mut *self.nodes.lock(), number_of(era, inode));
+        while nodes.get(&number).is_some_and(|other| (other.era, other.inode) != (era, inode)) {
+            number = INodeNo(number.0.wrapping_add(2) | FOLDER.0);
+        }
+        let node = nodes.entry(number).or_insert(Node { era, inode, access, lookups: 0 });
+        node.lookups += 1;
+        Ok(file_attr(InodeId(number.0), &node.access.attrs))
+    }
+
+    fn node(&self, number: INodeNo) -> Result<Node> {
+        Ok(self.nodes.lock().get(&number).cloned().ok_or(Errno::ESTALE)?)
+    }
+}
+
+/// A file has another number in each snapshot, or `cp` and `diff` would take the two for one. It is the same on every mount.
+fn number_of(era: Era, inode: InodeId) -> INodeNo {
+    INodeNo(((inode.0 ^ InodeId(era.0.into()).scatter()) | FOLDER.0).max(FOLDER.0 + 1))
+}
+
+/// A count of one link tells `find` that it says nothing of the directories within.
+fn folder_attr() -> FileAttr {
+    file_attr(InodeId(FOLDER.0), &Attrs { links: 1, ..Attrs::new(Kind::Directory, 0o555, WallTime(0)) })
+}
+
+impl Mount {
+    /// A volume may have had a file of that name before it had snapshots.
+    pub(crate) async fn lookup_folder(self: Arc<Self>, live: impl Future<Output = Result<FileAttr>>) -> Result<FileAttr> {
+        match live.await {
+            Err(failure) if failure.errno() == Errno::ENOENT => Ok(folder_attr()),
+            found => found,
+        }
+    }
+
+    async fn lookup_frozen(self: Arc<Self>, dir: INodeNo, name: Name, caller: Requester) -> Result<FileAttr> {
+        if name.len() > NAME_BYTES_MAX {
+            return Err(Error::NameTooLong.into());
+        }
+        if dir == FOLDER {
+            // A name can be given to another snapshot at any time, so nothing of the catalog is cached.
+            let era = catalog(&self.client).await?.find(&name).ok_or(Error::NotFound)?.era;
+            let top = self.snapshots.enter(era, self.nodes.top).await;
+            return top.map_err(|it| if it.errno() == Errno::ESTALE { Error::NotFound.into() } else { it });
+        }
+        let Node { era, inode, .. } = self.allowed(dir, caller, Rights::EXECUTE).await?;
+        let entry = self.snapshots.reader.entry(era, inode, name).await?.ok_or(Error::NotFound)?;
+        self.snapshots.enter(era, entry.inode).await
+    }
+
+    /// The kernel has checked the caller's rights, but knows nothing of squashing.
+    async fn allowed(&self, number: INodeNo, caller: Requester, rights: Rights) -> Result<Node> {
+        let node = self.snapshots.node(number)?;
+        if self.squashes_root && !self.kernel.is_keeper(caller.thread) {
+            self.act(caller, async |client| client.check_access(node.inode, &node.access, rights)).await?;
+        }
+        Ok(node)
+    }
+
+    async fn list_frozen(self: Arc<Self>, dir: INodeNo, after: u64) -> Result<Vec<Listed>> {
+        let line = |position, name, number: INodeNo, kind| Listed {
+            position,
+            name,
+            entry: DirEntry::new(InodeId(number.0), kind),
+        };
+        if dir == FOLDER {
+            let mut lines = dots(InodeId(FOLDER.0), self.nodes.top, after);
+            for snapshot in catalog(&self.client).await?.snapshots {
+                let (position, top) = (u64::from(snapshot.era.0) + 3, number_of(snapshot.era, self.nodes.top));
+                lines.extend((position > after).then(|| line(position, snapshot.name.into(), top, Kind::Directory)));
+            }
+            return Ok(lines);
+        }
+        let Node { era, inode, access, .. } = self.snapshots.node(dir)?;
+        let above = if inode == self.nodes.top { FOLDER } else { number_of(era, access.attrs.parent) };
+        let mut lines = dots(InodeId(dir.0), InodeId(above.0), after);
+        for Listed { position, name, entry } in self.snapshots.reader.list(era, inode, after).await? {
+            lines.push(line(position, name, number_of(era, entry.inode), entry.kind));
+        }
+        Ok(lines)
+    }
+}
+
+/// The requests about frozen nodes.
+impl Dispatcher {
+    pub(crate) fn lookup_frozen(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let caller = Requester::of(request);
+        self.serve_frozen("lookup", request, reply, |mount| mount.lookup_frozen(dir, bytes(name), caller));
+    }
+
+    pub(crate) fn getattr_frozen(&self, number: INodeNo, reply: ReplyAttr) {
+        match self.mount.snapshots.node(number) {
+            _ if number == FOLDER => reply.succeed(folder_attr()),
+            Ok(node) => reply.succeed(file_attr(InodeId(number.0), &node.access.attrs)),
+            Err(failure) => reply.fail(failure.errno()),
+        }
+    }
+
+    pub(crate) fn readlink_frozen(&self, request: &Request, number: INodeNo, reply: ReplyData) {
+        self.serve_frozen("readlink", request, reply, async move |mount| {
+            let Node { era, inode, .. } = mount.snapshots.node(number)?;
+            Ok(mount.snapshots.reader.apply(era, inode, ReadLink).await?)
+        });
+    }
+
+    /// Gives one attribute, or without a `name` the names of all.
+    pub(crate) fn xattr_frozen(&self, request: &Request, number: INodeNo, name: Option<&OsStr>, room: u32, reply: ReplyXattr) {
+        let (caller, name) = (Requester::of(request), name.map(bytes));
+        self.serve_frozen("getxattr", request, reply, async move |mount| {
+            let node = if number == FOLDER { None } else { Some(mount.snapshots.node(number)?) };
+            let reader = &mount.snapshots.reader;
+            let value = async |name| {
+                let Node { era, inode, .. } = mount.allowed(number, caller, Rights::READ).await?;
+                Ok(reader.apply(era, inode, GetXattr(name)).await?)
+            };
+            let names = async || {
+                let Node { era, inode, .. } = mount.snapshots.node(number)?;
+                Ok(reader.apply(era, inode, ListXattrs).await?)
+            };
+            frozen_xattr(&mount, caller, node.map(|it| it.access), (name, room), value, names).await
+        });
+    }
+
+    pub(crate) fn open_frozen(&self, request: &Request, number: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        let (caller, rights) = (Requester::of(request), rights_to_open(flags));
+        self.serve_frozen("open", request, reply, async move |mount| {
+            if rights != Rights::READ && rights != Rights::EXECUTE {
+                return Err(Errno::EROFS.into());
+            }
+            if number != FOLDER {
+                mount.allowed(number, caller, rights).await?;
+            }
+            Ok((FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH))
+        });
+    }
+
+    pub(crate) fn read_frozen(&self, request: &Request, number: INodeNo, offset: u64, length: u32, reply: ReplyData) {
+        self.serve_frozen("read", request, reply, async move |mount| -> Result<Bytes> {
+            let Node { era, inode, .. } = mount.snapshots.node(number)?;
+            Ok(mount.snapshots.reader.read(era, inode, offset..offset.saturating_add(length.into())).await?)
+        });
+    }
+
+    pub(crate) fn seek_frozen(&self, request: &Request, number: INodeNo, from: u64, whence: Whence, reply: ReplyLseek) {
+        self.serve_frozen("lseek", request, reply, async move |mount| {
+            let Node { era, inode, .. } = mount.snapshots.node(number)?;
+            Ok(mount.snapshots.reader.seek(era, inode, from, whence == Whence::Data).await?)
+        });
+    }
+
+    pub(crate) fn list_frozen(&self, request: &Request, dir: INodeNo, after: u64, reply: ReplyDirectory) {
+        self.serve_frozen("readdir", request, reply, |mount| mount.list_frozen(dir, after));
+    }
+
+    /// Nobody can have an exclusive lock, so a shared one needs no record.
+    pub(crate) fn lock_frozen(&self, request: &Request, kind: LockType, reply: ReplyEmpty) {
+        let outcome = if kind == LockType::Write { Err(Errno::EROFS.into()) } else { Ok(()) };
+        self.serve_frozen("flock", request, reply, |_| ready(outcome));
+    }
+
+    fn serve_frozen<R: Reply, T>(&self, call: &'static str, request: &Request, reply: R, task: impl FnOnce(Arc<Mount>) -> T)
+    where
+        T: Future<Output = Result<R::Value>> + Send + 'static,
+    {
+        let task = self.mount.harden((request.request_id(), call, request.pid()), task(self.mount.clone()));
+        self.connection.spawn(task.map(move |result| match result {
+            Ok(value) => reply.succeed(value),
+            Err(failure) => {
+                failure.cluster_error().inspect(|cause| tracing::error!("{call} in a snapshot failed: {cause}"));
+                reply.fail(failure.errno());
+            }
+        }));
+    }
+}

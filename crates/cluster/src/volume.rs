@@ -54,6 +54,8 @@ pub struct Volume {
     // instead of 1.9. Off because anybody on the network could then read and alter files. Turn it on only to measure
     // that cost. See journal/decisions/encryption.md.
     insecure: bool,
+    /// The servers take snapshots on a schedule, unless the catalog of snapshots says otherwise.
+    snapshots: bool,
     stage: Stage,
     /// In hexadecimal. Only a credential can tell whether it is the authority's.
     signature: Option<String>,
@@ -95,6 +97,8 @@ struct Text {
     waiting_sets: usize,
     revoked: Vec<String>,
     insecure: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    snapshots: bool,
     #[serde(skip_serializing_if = "is_first")]
     level: Level,
     #[serde(skip_serializing_if = "is_first")]
@@ -135,7 +139,7 @@ sixfold_format::forms! {
         0 id: String, 1 version: u64, 2 sets: Vec<Vec<String>>, 3 waiting_sets: usize, 4 revoked: Vec<String>, 5 insecure: bool,
         6 signature: Option<String>, 7 server_credentials: Map<String, String>,
         8 level: Sparse<wire::forms::Level>, 9 floor: Sparse<wire::forms::Level>,
-        10 issued: Sparse<Map<String, String>>, 11 issued_signature: Option<String>,
+        10 issued: Sparse<Map<String, String>>, 11 issued_signature: Option<String>, 12 snapshots: Sparse<bool>,
     }
 }
 
@@ -187,6 +191,7 @@ impl Volume {
             server_credentials,
             issued,
             insecure,
+            snapshots: false,
             stage: Stage::default(),
             signature,
             issued_signature: None,
@@ -266,6 +271,17 @@ impl Volume {
         Self { insecure, ..self.next() }
     }
 
+    /// The same version of a volume that is being made, whose servers take snapshots on a schedule.
+    #[must_use]
+    pub fn with_snapshot_schedule(self) -> Self {
+        Self { snapshots: true, ..self }
+    }
+
+    /// Whether the servers take snapshots on a schedule, as long as no administrator has set another.
+    pub fn has_snapshot_schedule(&self) -> bool {
+        self.snapshots
+    }
+
     /// The next version, in which the upgrade has come at least as far as `stage`.
     pub fn with_stage(&self, stage: Stage) -> Self {
         Self { stage: self.stage.joined_with(stage), ..self.next() }
@@ -343,6 +359,7 @@ impl Volume {
             server_credentials,
             issued: _,
             insecure,
+            snapshots,
             stage,
             signature: _,
             issued_signature: _,
@@ -359,6 +376,7 @@ impl Volume {
         if *stage != Stage::default() {
             lines.push(format!("level {}, floor {}", stage.level, stage.floor));
         }
+        lines.extend(snapshots.then(|| "snapshots on a schedule".into()));
         lines.join("\n")
     }
 
@@ -457,6 +475,7 @@ impl TryFrom<Text> for Volume {
             waiting_sets,
             revoked,
             insecure,
+            snapshots,
             level,
             floor,
             signature,
@@ -490,6 +509,7 @@ impl TryFrom<Text> for Volume {
             server_credentials,
             issued,
             insecure,
+            snapshots,
             stage,
             signature,
             issued_signature,
@@ -509,6 +529,7 @@ impl From<Volume> for Text {
             waiting_sets: volume.waiting_sets,
             revoked: volume.revoked.iter().map(ToString::to_string).collect(),
             insecure: volume.insecure,
+            snapshots: volume.snapshots,
             level: volume.stage.level,
             floor: volume.stage.floor,
             server_credentials: volume.server_credentials.iter().map(spell).collect(),

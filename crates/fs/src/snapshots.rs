@@ -5,17 +5,23 @@
 //! [takes]: take
 
 mod cut;
+mod diff;
 mod reader;
+mod restore;
+mod schedule;
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use sixfold_protocol::id::Era;
-use sixfold_protocol::query::Query;
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::snapshot::{PAUSE, PAUSE_MAX};
-use sixfold_protocol::{InodeId, SetId, wire};
+use sixfold_protocol::{InodeId, STRIPE, ServerId, SetId, wire};
 
+pub use self::diff::{Change, diff};
 pub use self::reader::Reader;
+pub use self::restore::{Restored, restore};
+pub use self::schedule::{USUAL_INTERVAL, format_time, scheduled_name};
 pub use crate::ops::{Catalog, Snapshot};
 use crate::ops::{EditCatalog, Operation, ReadCatalog};
 use crate::{Client, Conflict, Error, LogError, Result};
@@ -48,7 +54,9 @@ pub async fn take(client: &Client, name: &str, is_scheduled: bool) -> Result<Sna
         };
         tries += 1;
         match published {
-            Err(Error::Conflict(Conflict::Outdated) | Error::Log(LogError::Stalled(_))) if tries < CUTS_MAX => {
+            Err(Error::Conflict(Conflict::Outdated) | Error::Log(LogError::Stalled(_)))
+                if tries < CUTS_MAX =>
+            {
                 // Two that cut at the same moments would go on spoiling each other's cuts.
                 client.sleep(CUT_REST.mul_f32((client.draw() % 256) as f32 / 128.0) * tries).await;
             }
@@ -61,6 +69,34 @@ pub async fn take(client: &Client, name: &str, is_scheduled: bool) -> Result<Sna
 /// Deletes snapshots. The servers then free what only those have held.
 pub async fn delete(client: &Client, eras: Vec<Era>) -> Result<Catalog> {
     edit(client, EditCatalog::Delete(eras)).await
+}
+
+/// Sets the time between scheduled snapshots. Zero turns the schedule off.
+pub async fn set_interval(client: &Client, interval: Duration) -> Result<Catalog> {
+    on_catalog(client, EditCatalog::Schedule(interval)).await
+}
+
+/// About how much data deleting a snapshot would free, as of the servers' last checkpoints. Gives nothing if a set cannot tell.
+pub async fn own_bytes(client: &Client, era: Era) -> Option<u64> {
+    let on_server = async |server: ServerId| {
+        let (mut from, mut stripes) = (Some((era.next(), InodeId(0))), 0);
+        while let Some(start) = from {
+            let Ok(Answer::Held(count, next)) = client.ask(server, Query::Held(era, start)).await else {
+                return None;
+            };
+            (from, stripes) = (next, stripes + count);
+        }
+        Some(stripes * STRIPE as u64)
+    };
+    let on_set = async |set: SetId| {
+        for server in set.servers() {
+            if let Some(bytes) = on_server(server).await {
+                return Some(bytes);
+            }
+        }
+        None
+    };
+    join_all(Vec::from_iter(cut::sets(client).map(on_set))).await.into_iter().sum()
 }
 
 /// Tells a set's servers which eras are dead, in case they have missed that. An era that was `unlisted` at the last call, and
@@ -88,5 +124,6 @@ async fn tell(client: &Client, sets: impl IntoIterator<Item = SetId>, listed: &C
 }
 
 async fn on_catalog(client: &Client, op: impl Operation<Output = bytes::Bytes>) -> Result<Catalog> {
-    wire::decode(&client.apply(InodeId::VOLUME, op).await?).map_err(|_| LogError::Damaged(InodeId::VOLUME).into())
+    wire::decode(&client.apply(InodeId::VOLUME, op).await?)
+        .map_err(|_| LogError::Damaged(InodeId::VOLUME).into())
 }

@@ -40,6 +40,7 @@ pub(crate) struct Mount {
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,
     /// Present if calls wait through any outage.
     pub(crate) hard: OnceLock<Arc<HardRequests>>,
+    pub(crate) snapshots: crate::snapshots::Snapshots,
 
     // Names, and calls that come in pieces.
     pub(crate) tree: Arc<KernelTree>,
@@ -88,6 +89,7 @@ impl Mount {
             spliced_copies: SplicedCopies::default(),
             uses: Default::default(),
 
+            snapshots: crate::snapshots::Snapshots::new(&client),
             fence: Fence::new(&client, kernel.clone()),
             client,
             kernel,

@@ -19,12 +19,14 @@ mod xattrs;
 use fuser::INodeNo;
 use sixfold_protocol::InodeId;
 
+pub(crate) use access_lists::encode as encode_list;
+pub(crate) use directories::dots;
 pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
 pub(crate) use names::{Place, new_inode};
 pub(crate) use open::{OPEN_TO_RUN, rights_to_open};
 pub(crate) use pieces::{LongWrites, Piece};
 pub(crate) use spliced_copies::SplicedCopies;
-pub(crate) use xattrs::XattrReply;
+pub(crate) use xattrs::{USER, XattrReply, list_named, measure, supported};
 
 /// A byte of a file.
 #[derive(Clone, Copy)]

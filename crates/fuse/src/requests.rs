@@ -21,6 +21,7 @@ use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::order::Lock;
 use crate::reply::{DirectRead, PageIn};
+use crate::snapshots::{is_folder, is_frozen, or_folder};
 use crate::{attrs, kernel};
 
 /// Takes the requests that the session reads.
@@ -54,17 +55,27 @@ impl Filesystem for Requests {
     }
 
     fn statfs(&self, request: &Request, ino: INodeNo, reply: ReplyStatfs) {
+        let ino = if is_frozen(ino) { INodeNo::ROOT } else { ino };
         self.on_inode("statfs", request, ino, reply, |_| self.mount.clone().space(request.pid()));
     }
 
     // Names.
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if is_frozen(dir) {
+            return self.lookup_frozen(request, dir, name, reply);
+        }
         let caller = Requester::of(request);
+        if is_folder(dir, name) {
+            return self.on_name("lookup", request, (dir, name), reply, |at| or_folder(self.mount.clone().lookup(at, caller)));
+        }
         self.on_name("lookup", request, (dir, name), reply, |at| self.mount.clone().lookup(at, caller));
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
+        if is_frozen(ino) {
+            return self.mount.snapshots.forget(ino, lookups);
+        }
         self.mount.forget(ino, lookups);
     }
 
@@ -107,6 +118,9 @@ impl Filesystem for Requests {
     }
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if is_frozen(ino) {
+            return reply.error(Errno::EXDEV);
+        }
         let (inode, caller) = (self.mount.nodes.inode(ino), Requester::of(request));
         self.on_name("link", request, (dir, name), reply, |at| self.mount.clone().link(inode, ino, at, caller));
     }
@@ -125,6 +139,9 @@ impl Filesystem for Requests {
         &self, request: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr, flags: RenameFlags,
         _: Option<Owner>, reply: ReplyEmpty,
     ) {
+        if is_frozen(to_dir) || is_folder(to_dir, to_name) {
+            return reply.error(Errno::EROFS);
+        }
         self.on_name("rename", request, (dir, name), reply, |from| {
             self.mount.clone().rename(from, self.place(to_dir, to_name), flags, Requester::of(request))
         });
@@ -133,6 +150,9 @@ impl Filesystem for Requests {
     // Attributes.
 
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        if is_frozen(ino) {
+            return self.getattr_frozen(ino, reply);
+        }
         if self.mount.kernel.is_keeper(request.pid()) {
             return self.on_inode("stat", request, ino, reply, |inode| ready(self.mount.keepers_reply(inode, ino)));
         }
@@ -158,16 +178,25 @@ impl Filesystem for Requests {
     }
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
+        if is_frozen(ino) {
+            return self.readlink_frozen(request, ino, reply);
+        }
         self.on_inode("readlink", request, ino, reply, |inode| self.mount.clone().read_link(inode));
     }
 
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        if is_frozen(ino) {
+            return self.xattr_frozen(request, ino, Some(name), room, reply);
+        }
         self.on_inode("getxattr", request, ino, reply, |inode| {
             self.mount.clone().xattr(Requester::of(request), inode, ino, bytes(name), room)
         });
     }
 
     fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        if is_frozen(ino) {
+            return self.xattr_frozen(request, ino, None, room, reply);
+        }
         self.on_inode("listxattr", request, ino, reply, |inode| {
             self.mount.clone().list_xattrs(Requester::of(request), inode, room)
         });
@@ -191,6 +220,9 @@ impl Filesystem for Requests {
     // Files.
 
     fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if is_frozen(ino) {
+            return self.open_frozen(request, ino, flags, reply);
+        }
         self.on_inode("open", request, ino, reply, |inode| {
             self.mount.clone().open(inode, ino, flags, Requester::of(request))
         });
@@ -200,6 +232,9 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, length: u32,
         flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
+        if is_frozen(ino) {
+            return self.read_frozen(request, ino, offset, length, reply);
+        }
         let (mount, from) = (self.mount.clone(), |inode| Position { inode, node: ino, offset });
         // Only a read on behalf of one process names an owner.
         match owner {
@@ -215,6 +250,9 @@ impl Filesystem for Requests {
     }
 
     fn lseek(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
+        if is_frozen(ino) {
+            return self.seek_frozen(request, ino, offset, whence, reply);
+        }
         self.on_inode("lseek", request, ino, reply, |inode| {
             self.mount.clone().seek(Position { inode, node: ino, offset }, whence)
         });
@@ -240,6 +278,9 @@ impl Filesystem for Requests {
         &self, request: &Request, from: INodeNo, _: FileHandle, from_offset: u64, to: INodeNo, handle: FileHandle,
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
+        if is_frozen(from) {
+            return reply.error(Errno::EXDEV);
+        }
         let from = Position { inode: self.mount.nodes.inode(from), node: from, offset: from_offset };
         self.mount.note_lock_holder(to);
         self.on_inode("copy", request, to, reply, |inode| {
@@ -264,6 +305,9 @@ impl Filesystem for Requests {
 
     /// Every write is committed before it is answered, and the kernel has written its pages back by now.
     fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        if is_frozen(ino) {
+            return reply.ok();
+        }
         let mount = self.mount.clone();
         self.on_inode("fsync", request, ino, reply, |_| async move { mount.await_stores(ino).await });
     }
@@ -290,7 +334,7 @@ impl Filesystem for Requests {
             && self.mount.kernel.is_keeper(request.pid())
             && let Some(question) = Question::parse(argument)
         {
-            return self.on_question(request, ino, question, reply);
+            return if is_frozen(ino) { reply.ioctl(0, &[]) } else { self.on_question(request, ino, question, reply) };
         }
         if command == HAS_LOST_LOCK && self.locks.has_lost(self.mount.nodes.inode(ino), handle) {
             return reply.ioctl(0, &[]);
@@ -299,6 +343,9 @@ impl Filesystem for Requests {
     }
 
     fn flush(&self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        if is_frozen(ino) {
+            return reply.ok();
+        }
         let process = self.locks.owner(owner, false);
         self.on_inode("close", request, ino, reply, |inode| {
             self.locks.clone().flush(inode, ino, process, (handle, request.pid()))
@@ -309,6 +356,9 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
+        if is_frozen(ino) {
+            return reply.ok();
+        }
         self.mount.long_writes.forget(handle);
         self.mount.spliced_copies.forget(handle);
         let (locks, mount) = (self.locks.clone(), self.mount.clone());
@@ -323,16 +373,25 @@ impl Filesystem for Requests {
     // Directories.
 
     fn opendir(&self, request: &Request, ino: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        if is_frozen(ino) {
+            return self.open_frozen(request, ino, flags, reply);
+        }
         self.on_inode("opendir", request, ino, reply, |dir| {
             self.mount.clone().open(dir, ino, flags, Requester::of(request))
         });
     }
 
     fn readdir(&self, request: &Request, ino: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
+        if is_frozen(ino) {
+            return self.list_frozen(request, ino, after, reply);
+        }
         self.on_inode("readdir", request, ino, reply, |dir| self.mount.clone().list(dir, after));
     }
 
     fn releasedir(&self, request: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        if is_frozen(ino) {
+            return reply.ok();
+        }
         self.mount.tree.close_directory(ino);
         self.on_inode("closedir", request, ino, reply, |dir| self.locks.clone().release(dir, handle));
     }
@@ -343,6 +402,9 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, first: u64, last: u64,
         kind: LockType, reply: ReplyLock,
     ) {
+        if is_frozen(ino) {
+            return reply.locked(0, 0, LockType::Unlock, 0);
+        }
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid: 0, serial: 0 };
         let (mount, locks, thread) = (self.mount.clone(), self.locks.clone(), request.pid());
@@ -359,6 +421,9 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64,
         kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
+        if is_frozen(ino) {
+            return self.lock_frozen(request, kind, reply);
+        }
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
         let (Requester { uid: user, thread, .. }, wait) = (Requester::of(request), wait.then(|| request.request_id()));
         self.on_inode("fcntl", request, ino, reply, |inode| {
@@ -370,6 +435,9 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, kind: LockType,
         pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
+        if is_frozen(ino) {
+            return self.lock_frozen(request, kind, reply);
+        }
         let (owner, wait) = (self.locks.owner(owner, true), wait.then(|| request.request_id()));
         let Requester { uid: user, thread, .. } = Requester::of(request);
         self.on_inode("flock", request, ino, reply, |inode| {

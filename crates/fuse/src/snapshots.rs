@@ -30,7 +30,7 @@ use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::ops::{dots, frozen_xattr, rights_to_open};
+use crate::ops::{USER, dots, encode_list, list_named, measure, rights_to_open, supported};
 use crate::reply::Reply;
 
 const FOLDER_NAME: &str = ".snapshots";
@@ -101,15 +101,15 @@ fn folder_attr() -> FileAttr {
     file_attr(InodeId(FOLDER.0), &Attrs { links: 1, ..Attrs::new(Kind::Directory, 0o555, WallTime(0)) })
 }
 
-impl Mount {
-    /// A volume may have had a file of that name before it had snapshots.
-    pub(crate) async fn lookup_folder(self: Arc<Self>, live: impl Future<Output = Result<FileAttr>>) -> Result<FileAttr> {
-        match live.await {
-            Err(failure) if failure.errno() == Errno::ENOENT => Ok(folder_attr()),
-            found => found,
-        }
+/// Answers a lookup of `.snapshots`. A volume may have had a file of that name before it had snapshots.
+pub(crate) async fn or_folder(live: impl Future<Output = Result<FileAttr>>) -> Result<FileAttr> {
+    match live.await {
+        Err(failure) if failure.errno() == Errno::ENOENT => Ok(folder_attr()),
+        found => found,
     }
+}
 
+impl Mount {
     async fn lookup_frozen(self: Arc<Self>, dir: INodeNo, name: Name, caller: Requester) -> Result<FileAttr> {
         if name.len() > NAME_BYTES_MAX {
             return Err(Error::NameTooLong.into());
@@ -134,6 +134,26 @@ impl Mount {
         Ok(node)
     }
 
+    async fn xattr_frozen(&self, number: INodeNo, name: Option<Name>, caller: Requester) -> Result<Bytes> {
+        if number == FOLDER {
+            return name.map_or(Ok(Bytes::new()), |_| Err(Errno::ENODATA.into()));
+        }
+        let (Node { era, inode, access, .. }, reader) =
+            (self.snapshots.node(number)?, &self.snapshots.reader);
+        let Some(name) = name else {
+            return Ok(self.shown_xattrs(&reader.apply(era, inode, ListXattrs).await?, caller).await);
+        };
+        if let Some(kind) = list_named(&name) {
+            return Ok(encode_list(access.list(kind).ok_or(Errno::ENODATA)?));
+        }
+        let name = supported(name)?;
+        if self.squashes_root && !name.starts_with(USER) {
+            return Err(Errno::ENODATA.into());
+        }
+        self.allowed(number, caller, Rights::READ).await?;
+        Ok(reader.apply(era, inode, GetXattr(name)).await?)
+    }
+
     async fn list_frozen(self: Arc<Self>, dir: INodeNo, after: u64) -> Result<Vec<Listed>> {
         let line = |position, name, number: INodeNo, kind| Listed {
             position,
@@ -143,8 +163,11 @@ impl Mount {
         if dir == FOLDER {
             let mut lines = dots(InodeId(FOLDER.0), self.nodes.top, after);
             for snapshot in catalog(&self.client).await?.snapshots {
-                let (position, top) = (u64::from(snapshot.era.0) + 3, number_of(snapshot.era, self.nodes.top));
-                lines.extend((position > after).then(|| line(position, snapshot.name.into(), top, Kind::Directory)));
+                let (position, top) =
+                    (u64::from(snapshot.era.0) + 3, number_of(snapshot.era, self.nodes.top));
+                lines.extend(
+                    (position > after).then(|| line(position, snapshot.name.into(), top, Kind::Directory)),
+                );
             }
             return Ok(lines);
         }
@@ -181,20 +204,17 @@ impl Dispatcher {
     }
 
     /// Gives one attribute, or without a `name` the names of all.
-    pub(crate) fn xattr_frozen(&self, request: &Request, number: INodeNo, name: Option<&OsStr>, room: u32, reply: ReplyXattr) {
+    pub(crate) fn xattr_frozen(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        name: Option<&OsStr>,
+        room: u32,
+        reply: ReplyXattr,
+    ) {
         let (caller, name) = (Requester::of(request), name.map(bytes));
         self.serve_frozen("getxattr", request, reply, async move |mount| {
-            let node = if number == FOLDER { None } else { Some(mount.snapshots.node(number)?) };
-            let reader = &mount.snapshots.reader;
-            let value = async |name| {
-                let Node { era, inode, .. } = mount.allowed(number, caller, Rights::READ).await?;
-                Ok(reader.apply(era, inode, GetXattr(name)).await?)
-            };
-            let names = async || {
-                let Node { era, inode, .. } = mount.snapshots.node(number)?;
-                Ok(reader.apply(era, inode, ListXattrs).await?)
-            };
-            frozen_xattr(&mount, caller, node.map(|it| it.access), (name, room), value, names).await
+            measure(mount.xattr_frozen(number, name, caller).await?, room)
         });
     }
 
@@ -211,14 +231,28 @@ impl Dispatcher {
         });
     }
 
-    pub(crate) fn read_frozen(&self, request: &Request, number: INodeNo, offset: u64, length: u32, reply: ReplyData) {
+    pub(crate) fn read_frozen(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        offset: u64,
+        length: u32,
+        reply: ReplyData,
+    ) {
         self.serve_frozen("read", request, reply, async move |mount| -> Result<Bytes> {
             let Node { era, inode, .. } = mount.snapshots.node(number)?;
             Ok(mount.snapshots.reader.read(era, inode, offset..offset.saturating_add(length.into())).await?)
         });
     }
 
-    pub(crate) fn seek_frozen(&self, request: &Request, number: INodeNo, from: u64, whence: Whence, reply: ReplyLseek) {
+    pub(crate) fn seek_frozen(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        from: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
         self.serve_frozen("lseek", request, reply, async move |mount| {
             let Node { era, inode, .. } = mount.snapshots.node(number)?;
             Ok(mount.snapshots.reader.seek(era, inode, from, whence == Whence::Data).await?)
@@ -235,15 +269,22 @@ impl Dispatcher {
         self.serve_frozen("flock", request, reply, |_| ready(outcome));
     }
 
-    fn serve_frozen<R: Reply, T>(&self, call: &'static str, request: &Request, reply: R, task: impl FnOnce(Arc<Mount>) -> T)
-    where
+    fn serve_frozen<R: Reply, T>(
+        &self,
+        call: &'static str,
+        request: &Request,
+        reply: R,
+        task: impl FnOnce(Arc<Mount>) -> T,
+    ) where
         T: Future<Output = Result<R::Value>> + Send + 'static,
     {
         let task = self.mount.harden((request.request_id(), call, request.pid()), task(self.mount.clone()));
         self.connection.spawn(task.map(move |result| match result {
             Ok(value) => reply.succeed(value),
             Err(failure) => {
-                failure.cluster_error().inspect(|cause| tracing::error!("{call} in a snapshot failed: {cause}"));
+                failure
+                    .cluster_error()
+                    .inspect(|cause| tracing::error!("{call} in a snapshot failed: {cause}"));
                 reply.fail(failure.errno());
             }
         }));

@@ -79,7 +79,8 @@ impl<S: StateMachine> FrozenReader<S> {
                 let before = cache.bytes();
                 fetched.drain(..).for_each(|part: Fetched| part.fill(cache));
                 let (step, wants) = self.leader.with(|cx| {
-                    let mut object = Object::new(id, (cx.now, cx.wall), cx.sessions, cache.version.seq, cache);
+                    let mut object =
+                        Object::new(id, (cx.now, cx.wall), cx.sessions, cache.version.seq, cache);
                     (work(&mut object), object.finish().1)
                 });
                 cache.forget_stripes(0..u64::MAX);
@@ -103,11 +104,6 @@ impl<S: StateMachine> FrozenReader<S> {
                 }
             }
         }
-    }
-
-    /// The version that a snapshot has of an object. It is zero if the object had not been made, or had been deleted.
-    pub async fn version(&self, era: Era, id: InodeId) -> Result<Version, LogError> {
-        Ok(self.object(era, id, self.leader.now()).await?.lock().version)
     }
 
     async fn object(&self, era: Era, id: InodeId, began: Instant) -> Result<Shared<S>, LogError> {
@@ -149,13 +145,19 @@ impl<S: StateMachine> FrozenReader<S> {
             cx.sessions.need(id.set(), cx.now);
             let mut slots = id.slots();
             slots.sort_by_key(|&slot| cx.lags(id, slot));
-            slots.into_iter().map(|slot| id.set().server(slot)).filter(|&it| cx.sessions[it].is_answering()).collect()
+            slots
+                .into_iter()
+                .map(|slot| id.set().server(slot))
+                .filter(|&it| cx.sessions[it].is_answering())
+                .collect()
         })
     }
 
     /// Waits before another try, unless the read is to fail.
     async fn rest(&self, id: InodeId, began: Instant) -> Result<(), LogError> {
-        let (outage, waited) = self.leader.with(|cx| (cx.sessions.outage(id.set(), Mode::Shared, began, cx.now), cx.now - began));
+        let (outage, waited) = self
+            .leader
+            .with(|cx| (cx.sessions.outage(id.set(), Mode::Shared, began, cx.now), cx.now - began));
         match outage {
             Some(outage) if !self.leader.waits_for(id.set()) => return Err(outage),
             None if waited >= PATIENCE && !crate::HardWait::goes_on() => return Err(LogError::Stalled(id)),
@@ -169,7 +171,11 @@ impl<S: StateMachine> FrozenReader<S> {
         let mut servers = self.answering(id);
         let needed = if want.credit().is_some() { DATA_FRAGMENTS } else { 1 };
         let mut others = servers.split_off(needed.min(servers.len()));
-        let ask = async |server: ServerId| match self.leader.ask(server, Query::ReadFrozen(id, at, want.clone())).await {
+        let ask = async |server: ServerId| match self
+            .leader
+            .ask(server, Query::ReadFrozen(id, at, want.clone()))
+            .await
+        {
             Ok(Answer::Copied(_, data)) => Some((id.fragment_index(server.slot()), data)),
             _ => None,
         };
@@ -188,7 +194,9 @@ impl<S: StateMachine> FrozenReader<S> {
                         return Some(Fetched::Stripes(decoded));
                     }
                 }
-                (Some((_, data)), Want::Items(_) | Want::Extents(_)) => return Some(Fetched::Other(want.clone(), data)),
+                (Some((_, data)), Want::Items(_) | Want::Extents(_)) => {
+                    return Some(Fetched::Other(want.clone(), data));
+                }
                 _ => answers.extend(others.drain(..).map(ask)),
             }
         }
@@ -200,7 +208,9 @@ impl Fetched {
         match self {
             Self::Stripes(decoded) => decoded.fill(cache),
             Self::Other(Want::Items(Range { start, .. }), Data::Items(page)) => cache.fill_items(start, page),
-            Self::Other(Want::Extents(from), Data::Extents(extents, end)) => cache.fill_allocation(from..end, &extents),
+            Self::Other(Want::Extents(from), Data::Extents(extents, end)) => {
+                cache.fill_allocation(from..end, &extents)
+            }
             Self::Other(..) => {}
         }
     }

@@ -85,6 +85,7 @@ impl Query {
             | Self::Copy(..)
             | Self::Eras(_)
             | Self::Cut(..)
+            | Self::Held(..)
             | Self::RecoveryEntry(_)
             | Self::Activity
             | Self::Claims(_)

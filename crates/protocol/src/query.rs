@@ -112,6 +112,8 @@ pub enum Query {
     Frozen(InodeId, Era),
     /// Reads part of an inode at exactly this version, which may be kept for a snapshot. The answer is [`Answer::Copied`].
     ReadFrozen(InodeId, Version, Want),
+    /// Asks how many stripes only the snapshot of this era holds, among the next versions that were left from this era and inode on.
+    Held(Era, (Era, InodeId)),
     /// Asks for the recovery entry that the server has prepared on an inode.
     RecoveryEntry(InodeId),
     /// Keeps this for operators to see, in place of the client's last report.
@@ -167,6 +169,8 @@ pub enum Answer {
     Eras(Eras),
     /// To [`Query::Frozen`].
     Frozen(Box<Frozen>),
+    /// To [`Query::Held`]: the stripes, and where to go on.
+    Held(u64, Option<(Era, InodeId)>),
     /// To [`Query::RecoveryEntry`].
     RecoveryEntry(Arc<LogEntry>),
     /// To [`Query::Activity`].

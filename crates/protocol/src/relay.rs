@@ -97,7 +97,11 @@ pub trait Signer: Debug + Send + Sync {
 impl Question {
     /// As [`Want::credit`].
     pub fn credit(&self) -> Option<usize> {
-        if let Subject::Data(_, want) | Subject::FrozenData(_, want) = &self.subject { want.credit() } else { None }
+        if let Subject::Data(_, want) | Subject::FrozenData(_, want) = &self.subject {
+            want.credit()
+        } else {
+            None
+        }
     }
 
     /// Answers the question about an inode.

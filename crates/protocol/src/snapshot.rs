@@ -121,7 +121,8 @@ pub struct Agreed {
 pub fn agreed(found: &[(ServerId, Frozen)], needed: usize) -> Option<Agreed> {
     let candidates = found.iter().filter_map(|(_, frozen)| {
         let Frozen::At { version, metadata, recovery, .. } = frozen else { return None };
-        let mut agreed = Agreed { version: *version, metadata: metadata.clone(), until: None, holders: Vec::new() };
+        let mut agreed =
+            Agreed { version: *version, metadata: metadata.clone(), until: None, holders: Vec::new() };
         for (server, other) in found {
             if let Frozen::At { version: theirs, recovery: rests_on, until, .. } = other
                 && theirs == version

@@ -195,7 +195,8 @@ impl Acceptor {
         let learnable = || {
             let adopted = buffer.committed().take(PREPARED_MAX).filter(|_| is_confirmed);
             let adopted = adopted.filter_map(|version| rules::adopted_entry(copy, version)).take(1);
-            let buffered = buffer.get(oldest).filter(|entry| cx.gate.may_learn(entry.change.metadata.tag.era));
+            let buffered =
+                buffer.get(oldest).filter(|entry| cx.gate.may_learn(entry.change.metadata.tag.era));
             let mut entries = buffered.cloned().into_iter().chain(adopted);
             entries.find(|entry| rules::builds_on(entry, before, is_confirmed))
         };

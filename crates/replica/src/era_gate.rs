@@ -32,7 +32,9 @@ impl EraGate {
     /// Whether an entry of this era comes too late, may be accepted, or must wait.
     pub(crate) fn place_of(&self, era: Era) -> Ordering {
         match self.pause {
-            Some(pause) if era >= pause.era => unless_planted!(Ordering::Greater, "snapshot-open-at-once", Ordering::Equal),
+            Some(pause) if era >= pause.era => {
+                unless_planted!(Ordering::Greater, "snapshot-open-at-once", Ordering::Equal)
+            }
             Some(Pause { is_closed: false, .. }) if era >= self.open => Ordering::Equal,
             Some(_) => Ordering::Less,
             None => era.cmp(&self.open),
@@ -63,7 +65,11 @@ impl EraGate {
 
     /// Returns whether the era after this one has been announced, and has yet to be opened.
     pub(crate) fn close(&mut self, era: Era) -> bool {
-        self.pause.as_mut().filter(|pause| pause.era == era.next()).map(|pause| pause.is_closed = true).is_some()
+        self.pause
+            .as_mut()
+            .filter(|pause| pause.era == era.next())
+            .map(|pause| pause.is_closed = true)
+            .is_some()
     }
 
     /// Opens the era after this one. Returns whether the server was closed until now.

@@ -37,8 +37,12 @@ pub(crate) fn find(cx: &mut Context, inode: InodeId, era: Era) -> Result<Option<
     let has_tail = copy.prepared.first().is_some_and(|entry| is_in_snapshot(&entry.change.metadata));
     match copy.recovery_entry() {
         _ if state.promised > state.last.epoch => Ok(Some(Frozen::Unsettled)),
-        Some(entry) if has_tail => at(entry.version, entry.change.metadata.clone(), Some(entry.version), None),
-        None if unless_planted!(has_tail, "snapshot-overlook-prepared-entries", false) => Ok(Some(Frozen::Unsettled)),
+        Some(entry) if has_tail => {
+            at(entry.version, entry.change.metadata.clone(), Some(entry.version), None)
+        }
+        None if unless_planted!(has_tail, "snapshot-overlook-prepared-entries", false) => {
+            Ok(Some(Frozen::Unsettled))
+        }
         recovery => at(state.committed, copy.metadata.clone(), recovery.map(|entry| entry.version), None),
     }
 }

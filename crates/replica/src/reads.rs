@@ -84,7 +84,9 @@ impl ReadRequest {
     fn names(&self) -> At {
         match &self.purpose {
             Purpose::Frozen => At::Frozen(self.at),
-            Purpose::Relay(question) if matches!(question.subject, Subject::FrozenData(..)) => At::Frozen(self.at),
+            Purpose::Relay(question) if matches!(question.subject, Subject::FrozenData(..)) => {
+                At::Frozen(self.at)
+            }
             Purpose::Fetch | Purpose::Copy | Purpose::Relay(_) => At::Held(self.at),
         }
     }

@@ -18,8 +18,8 @@ use crate::disk::Disk;
 use crate::error::Result;
 use crate::span::Place;
 use crate::{
-    Identity, Options, checkpoint, kept, migrate, record, replicas, run_ends, segments, span, state, superblock,
-    wal_batch,
+    Identity, Options, checkpoint, kept, migrate, record, replicas, run_ends, segments, span, state,
+    superblock, wal_batch,
 };
 
 /// Brings a store from one version to the next, before anything else reads it. The new version is recorded only

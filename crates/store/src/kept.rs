@@ -9,6 +9,7 @@
 //! The write path reads nothing for this. A memtable only notes where in an inode's changes each [`Step`] falls, and the
 //! checkpoint [moves the rows](write).
 
+mod held;
 mod read;
 mod write;
 
@@ -20,6 +21,7 @@ use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::snapshot::Eras;
 use sixfold_protocol::{InodeId, Version};
 
+pub(crate) use self::held::held_alone;
 pub(crate) use self::read::{Base, check_row, find_metadata, listed};
 pub(crate) use self::write::Mover;
 use crate::memtable::Delta;

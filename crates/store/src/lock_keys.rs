@@ -49,7 +49,12 @@ pub(crate) fn update(storage: &Storage, inode: InodeId, delta: &Delta, batch: &m
 }
 
 /// The same for a delta that may have stages.
-pub(crate) fn update_in_stages(storage: &Storage, inode: InodeId, delta: &Delta, batch: &mut Batch) -> Result<()> {
+pub(crate) fn update_in_stages(
+    storage: &Storage,
+    inode: InodeId,
+    delta: &Delta,
+    batch: &mut Batch,
+) -> Result<()> {
     let stored = read(storage, inode, &[], true)?;
     let after = |keys, delta: &Delta| {
         changed_by(delta, if delta.older() == Older::Shown { keys } else { BTreeSet::new() })

@@ -108,8 +108,13 @@ impl Memtables {
             || !delta.stages.is_empty()
             || !delta.spans.is_empty()
             || !active.dead.is_empty();
-        // Reads show a mend only once the index has it.
-        active.has_carried |= matches!(delta.stages.last(), Some(Stage { step: Step::Mend(_), .. }));
+        match delta.stages.last().map(|stage| &stage.step) {
+            // Reads show a mend only once the index has it.
+            Some(Step::Mend(_)) => active.has_carried = true,
+            // Only the checkpoint finds out how much that frees.
+            Some(Step::Drop(_)) => active.deleted_stripes = u64::MAX,
+            Some(Step::Keep(..)) | None => {}
+        }
     }
 
     /// Puts a hole that the last checkpoint has not finished with below an inode's delta in the active memtable.

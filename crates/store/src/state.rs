@@ -54,8 +54,14 @@ pub(crate) struct Rows {
 impl State {
     pub(crate) fn absent(inode: InodeId) -> Self {
         let (replica_state, prepared, superseded, quarantined, history) = Default::default();
-        let replica =
-            Replica { replica_state, metadata: Metadata::initial(inode), prepared, superseded, quarantined, history };
+        let replica = Replica {
+            replica_state,
+            metadata: Metadata::initial(inode),
+            prepared,
+            superseded,
+            quarantined,
+            history,
+        };
         Self { replica, bulk: Vec::new(), exists: false, stand_in: None, is_forgotten: false, aside: None }
     }
 
@@ -116,9 +122,10 @@ impl State {
                 delta.patch(patch, bulk, dead);
             }
             WalRecord::Keep(keep) => self.replica.history.keep(keep, delta),
-            WalRecord::Unkeep(eras) => {
-                self.replica.history.drop_where(delta, |it| eras.start <= it.eras.start && it.eras.end <= eras.end)
-            }
+            WalRecord::Unkeep(eras) => self
+                .replica
+                .history
+                .drop_where(delta, |it| eras.start <= it.eras.start && it.eras.end <= eras.end),
             WalRecord::Mend(fragments) => self.replica.history.mend(&fragments, delta),
             WalRecord::Whole(version, metadata) => {
                 if metadata.life == Life::Gone {
@@ -145,7 +152,8 @@ impl State {
             WalRecord::Discard => {
                 self.retain(dead, |_| false);
                 let promised = self.replica.replica_state.promised;
-                self.replica = Replica { history: take(&mut self.replica.history), ..Self::absent(inode).replica };
+                self.replica =
+                    Replica { history: take(&mut self.replica.history), ..Self::absent(inode).replica };
                 self.replica.replica_state =
                     ReplicaState { promised, partial: true, ..ReplicaState::default() };
             }

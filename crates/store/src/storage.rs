@@ -48,7 +48,15 @@ struct BadFragments {
 impl Storage {
     pub(crate) fn open(disk: Arc<dyn Disk>, seed: u64) -> Result<Self> {
         let (commits, bad_fragments, is_read_test_due, reads_fail) = Default::default();
-        Ok(Self { index: disk.open_index()?, disk, seed, commits, bad_fragments, is_read_test_due, reads_fail })
+        Ok(Self {
+            index: disk.open_index()?,
+            disk,
+            seed,
+            commits,
+            bad_fragments,
+            is_read_test_due,
+            reads_fail,
+        })
     }
 
     pub(crate) fn disk(&self) -> &dyn Disk {

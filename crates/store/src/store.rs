@@ -329,7 +329,12 @@ impl Store {
 
     /// Prepares to read the first items in `keys`, at a version that the replica [holds](Replica::holds); else `None`.
     /// Like the next two methods, this reads nothing but the inode's own row.
-    pub fn items(&mut self, inode: InodeId, at: impl Into<At>, keys: Range<Key>) -> Result<Option<Deferred<Page>>> {
+    pub fn items(
+        &mut self,
+        inode: InodeId,
+        at: impl Into<At>,
+        keys: Range<Key>,
+    ) -> Result<Option<Deferred<Page>>> {
         Ok(self.view(inode, at)?.map(|(view, lookups)| view.items(keys, lookups)))
     }
 
@@ -345,7 +350,12 @@ impl Store {
     }
 
     /// Prepares to read the fragments of `stripes`.
-    pub fn fragments(&mut self, inode: InodeId, at: impl Into<At>, stripes: Range<u64>) -> Result<Option<Read>> {
+    pub fn fragments(
+        &mut self,
+        inode: InodeId,
+        at: impl Into<At>,
+        stripes: Range<u64>,
+    ) -> Result<Option<Read>> {
         let Some((view, lookups)) = self.view(inode, at)? else { return Ok(None) };
         let (newer, in_index) = view.newer_spans(&mut stripes.clone(), usize::MAX);
         let lookup = in_index.map(|stripes| {

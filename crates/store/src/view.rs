@@ -70,8 +70,7 @@ impl<'a> View<'a> {
             take_page(changed, &mut newer, &mut keys.end);
         }
         let (storage, base, end) = (self.storage.clone(), self.base(), keys.end.clone());
-        let lookup =
-            shows_index.then(|| lookups.add(move |storage| base.page(storage, keys.clone())));
+        let lookup = shows_index.then(|| lookups.add(move |storage| base.page(storage, keys.clone())));
         Deferred::new(shows_index, move || {
             let stored = lookup.map(|lookup| lookup.found(&storage)).transpose()?;
             let (mut items, mut end) = stored.unwrap_or((Items::new(), end));
@@ -98,9 +97,8 @@ impl<'a> View<'a> {
     ) -> Deferred<(Vec<Span>, u64)> {
         let (newer, in_index) = self.newer_spans(&mut stripes, limit);
         let (storage, base) = (self.storage.clone(), self.base());
-        let lookup = in_index.map(|stripes| {
-            lookups.add(move |storage| base.spans(storage, stripes.clone(), limit + 1))
-        });
+        let lookup = in_index
+            .map(|stripes| lookups.add(move |storage| base.spans(storage, stripes.clone(), limit + 1)));
         Deferred::new(lookup.is_some(), move || {
             let mut stored: Vec<Span> = lookup.map_or(Ok(Vec::new()), |lookup| lookup.found(&storage))?;
             if stored.len() > limit {

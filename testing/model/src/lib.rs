@@ -16,6 +16,7 @@
 //! - [`notices`]: a kernel has each change of an open file before anybody is shown that change, or else asks.
 //! - [`rounds`]: it gets no size that is lost, and no read that passes a write goes behind what it has shown.
 //! - [`holds`]: no append starts from a false end, whoever truncates meanwhile.
+//! - [`snapshots`]: a snapshot is one instant, never changes, and has no half of a rename.
 //!
 //! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch
 //! every flaw, which shows both that the rule is needed and that the model can fail.
@@ -35,4 +36,5 @@ pub mod read_leases;
 pub mod rounds;
 pub mod search;
 pub mod set;
+pub mod snapshots;
 pub mod unrecorded_locks;

@@ -16,6 +16,7 @@ use sixfold_model::names::{Faults, Names, Read};
 use sixfold_model::pages::Pages;
 use sixfold_model::read_leases::ReadLeases;
 use sixfold_model::search::{Counterexample, Model, search};
+use sixfold_model::snapshots::kept::Kept;
 
 fn main() -> ExitCode {
     match search_all() {
@@ -33,6 +34,7 @@ fn search_all() -> Result<(), Counterexample> {
     run(ReadLeases { mounts: 2, in_flight: 2, faults: Some(1), flaw: None })?;
     run(Lives { recoveries: 5, flaw: None })?;
     run(Pages { may_store: [true, true], events: 7, flaw: None })?;
+    run(Kept { entries: 3, flaw: None, only: None })?;
     search_names()?;
     let rollback = LogEntries { rollback: true, ..LogEntries::default() };
     run(LogEntries { writes: 3, recoveries: 1, ..LogEntries::default() })?;

@@ -197,7 +197,9 @@ impl History {
                 let begun = calls.iter().filter(|it| !it.call.is_read() && it.start < *at);
                 let last_end = begun.map(|it| it.end).max().unwrap_or_default();
                 let passing = calls.iter_mut().filter(|it| it.call.is_read() && it.start < last_end);
-                passing.filter(|it| !matches!(it.call, Call::AtOnce(..))).for_each(|it| it.start = it.start.min(*at));
+                passing
+                    .filter(|it| !matches!(it.call, Call::AtOnce(..)))
+                    .for_each(|it| it.start = it.start.min(*at));
                 calls.push(picture.as_call(*at, *part, top));
             }
             check::linearizable(*part, &calls).map_err(|why| format!("a snapshot is {why}"))

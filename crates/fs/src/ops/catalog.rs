@@ -1,5 +1,7 @@
 //! The catalog of snapshots. It is an item of set 0's counter, which no mount may lock.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_log::{COPY_BYTES, Properties};
@@ -44,6 +46,8 @@ pub struct Catalog {
     pub decided: Era,
     /// The oldest is first.
     pub snapshots: Vec<Snapshot>,
+    /// The time between scheduled snapshots, if an administrator has chosen one. Zero turns them off.
+    pub interval: Option<Duration>,
 }
 
 impl Catalog {
@@ -90,7 +94,7 @@ impl Operation for ReadCatalog {
     }
 }
 
-/// Changes the [`Catalog`], and gives it encoded. No era comes twice, so a change that is repeated late does nothing.
+/// Changes the [`Catalog`], and gives it encoded.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub enum EditCatalog {
     /// Lists a snapshot whose cut has succeeded, unless its era has been decided.
@@ -98,6 +102,7 @@ pub enum EditCatalog {
     /// Gives up on the cuts of all eras below this one that have not been published.
     Abandon(Era),
     Delete(Vec<Era>),
+    Schedule(Duration),
 }
 
 impl Operation for EditCatalog {
@@ -115,7 +120,7 @@ impl Operation for EditCatalog {
             Self::Publish(Snapshot { era: _, name, taken_at: _, is_scheduled: _ }) => {
                 ensure(Snapshot::is_name(name), "that is no name for a snapshot")
             }
-            Self::Abandon(_) | Self::Delete(_) => Ok(()),
+            Self::Abandon(_) | Self::Delete(_) | Self::Schedule(_) => Ok(()),
         }
     }
 
@@ -132,6 +137,7 @@ impl Operation for EditCatalog {
                 new.decided = snapshot.era.next();
                 new.snapshots.push(snapshot.clone());
             }
+            Self::Schedule(interval) => new.interval = Some(*interval),
             Self::Abandon(era) => new.decided = old.decided.max(*era),
             Self::Delete(eras) => new.snapshots.retain(|snapshot| !eras.contains(&snapshot.era)),
         }

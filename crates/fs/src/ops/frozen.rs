@@ -18,7 +18,8 @@ pub(crate) fn run_frozen<O: Operation>(
         return op.apply(&mut View::new(object, &root, None));
     }
     let laid = object.state().intents.iter();
-    let laid = Vec::from_iter(laid.filter_map(|it| Some((*verdicts.iter().find(|(tx, _)| *tx == it.tx)?, it.time))));
+    let laid =
+        Vec::from_iter(laid.filter_map(|it| Some((*verdicts.iter().find(|(tx, _)| *tx == it.tx)?, it.time))));
     // Every reader must be shown the same ctime.
     let ctime = object.state().attrs().map_or(WallTime(0), |attrs| attrs.ctime);
     object.speculate(laid.iter().map(|(_, time)| *time).fold(ctime, WallTime::max), |copy| {

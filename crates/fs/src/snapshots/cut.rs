@@ -26,7 +26,8 @@ pub(super) fn sets(client: &Client) -> impl Iterator<Item = SetId> + use<> {
 
 /// Gives the era to end. The catalog must have been read before this began.
 pub(super) async fn prepare(client: &Client, listed: &Catalog) -> Result<Era> {
-    let newest = join_all(Vec::from_iter(sets(client).map(|set| prepare_set(client, set, listed.eras())))).await;
+    let newest =
+        join_all(Vec::from_iter(sets(client).map(|set| prepare_set(client, set, listed.eras())))).await;
     newest.into_iter().try_fold(listed.decided, |era, newest| Ok(era.max(newest?)))
 }
 
@@ -37,7 +38,9 @@ async fn prepare_set(client: &Client, set: SetId, mut told: Eras) -> Result<Era>
     loop {
         let answers = ask_until(client, set.servers(), Query::Eras(told.clone()), WRITE_QUORUM).await;
         if answers.len() >= WRITE_QUORUM {
-            let eras = |(_, answer): &(_, Answer)| if let Answer::Eras(eras) = answer { eras.newest } else { Era(0) };
+            let eras = |(_, answer): &(_, Answer)| {
+                if let Answer::Eras(eras) = answer { eras.newest } else { Era(0) }
+            };
             let newest = answers.iter().map(eras).max().unwrap_or_default();
             if told.live.split_off(&newest).is_empty() {
                 return Ok(newest);
@@ -60,7 +63,8 @@ pub(super) async fn make(client: &Client, era: Era, pause: Duration) -> Result<(
                 let client = client.clone();
                 client.clone().spawn(async move { _ = client.ask(server, Query::Cut(era, step)).await });
             }
-            let done = ask_until(client, set.servers().filter(counts), Query::Cut(era, step), WRITE_QUORUM).await;
+            let done =
+                ask_until(client, set.servers().filter(counts), Query::Cut(era, step), WRITE_QUORUM).await;
             Vec::from_iter(done.into_iter().map(|(server, _)| server))
         };
         let sets = sets(client).take(counted.map_or(usize::MAX, <[_]>::len));
@@ -71,7 +75,8 @@ pub(super) async fn make(client: &Client, era: Era, pause: Duration) -> Result<(
     client.sleep((2 * (client.now() - began)).clamp(DRAIN_MIN, pause / 3)).await;
     let closed = round(Cut::Close, None).await;
     let opened = round(Cut::Open, Some(&closed)).await;
-    let is_cut = unless_planted!(opened.iter().all(|set| set.len() >= WRITE_QUORUM), "snapshot-publish-any-cut", true);
+    let is_cut =
+        unless_planted!(opened.iter().all(|set| set.len() >= WRITE_QUORUM), "snapshot-publish-any-cut", true);
     if is_cut { Ok(()) } else { Err(LogError::Stalled(InodeId::VOLUME).into()) }
 }
 

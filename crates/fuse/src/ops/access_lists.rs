@@ -99,7 +99,7 @@ impl Mount {
     }
 }
 
-fn encode(AccessList { mode, grants }: AccessList) -> Bytes {
+pub(crate) fn encode(AccessList { mode, grants }: AccessList) -> Bytes {
     let mut value = VERSION.to_vec();
     let mut put = |tag: u16, &(id, bits): &(u32, u16)| {
         value.extend(tag.to_le_bytes().into_iter().chain((bits & 7).to_le_bytes()).chain(id.to_le_bytes()));

@@ -20,19 +20,20 @@ const ABOVE: u64 = 2;
 impl Mount {
     /// Some of the entries after a position; none at the end.
     pub(crate) async fn list(self: Arc<Self>, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
-        let dot = |position, name, inode| Listed {
-            position,
-            name: Name::from_static(name),
-            entry: DirEntry::new(inode, Kind::Directory),
-        };
-        let mut lines = Vec::new();
-        if after < HERE {
-            lines.push(dot(HERE, b".", dir));
-        }
-        if after < ABOVE {
-            lines.push(dot(ABOVE, b"..", self.client.stat(dir).await?.parent));
-        }
+        let parent = if after < ABOVE { self.client.stat(dir).await?.parent } else { dir };
+        let mut lines = dots(dir, parent, after);
         lines.extend(self.client.list_mending(dir, after).await?);
         Ok(lines)
     }
+}
+
+/// Those of `.` and `..` that come after a position.
+pub(crate) fn dots(dir: InodeId, parent: InodeId, after: u64) -> Vec<Listed> {
+    let both: [(_, &'static [u8], _); 2] = [(HERE, b".", dir), (ABOVE, b"..", parent)];
+    let dot = |(position, name, inode)| Listed {
+        position,
+        name: Name::from_static(name),
+        entry: DirEntry::new(inode, Kind::Directory),
+    };
+    both.into_iter().filter(|(position, ..)| *position > after).map(dot).collect()
 }

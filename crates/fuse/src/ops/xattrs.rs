@@ -16,7 +16,7 @@ use crate::failure::Result;
 use crate::mount::Mount;
 use crate::quirks::{Syscall, Worker};
 
-const USER: &[u8] = b"user.";
+pub(crate) const USER: &[u8] = b"user.";
 const TRUSTED: &[u8] = b"trusted.";
 
 /// The answer to a call that first asks how much room it needs.
@@ -52,13 +52,16 @@ impl Mount {
         inode: InodeId,
         room: u32,
     ) -> Result<XattrReply> {
-        let names = self.client.xattrs(inode).await?;
+        measure(self.shown_xattrs(&self.client.xattrs(inode).await?, caller).await, room)
+    }
+
+    pub(crate) async fn shown_xattrs(&self, names: &[Name], caller: Requester) -> Bytes {
         let is_trusted =
             names.iter().any(|name| name.starts_with(TRUSTED)) && self.may_see_trusted(caller).await;
         let shown = names.iter().filter(|name| {
             name.starts_with(USER) || list_named(name).is_some() || is_trusted && name.starts_with(TRUSTED)
         });
-        measure(shown.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
+        shown.flat_map(|name| name.iter().copied().chain([0])).collect()
     }
 
     /// Within a call that has not asked for the names, overlayfs is copying the attributes with its mounter's powers.
@@ -116,15 +119,15 @@ impl Mount {
     }
 }
 
-fn list_named(name: &[u8]) -> Option<ListKind> {
+pub(crate) fn list_named(name: &[u8]) -> Option<ListKind> {
     ListKind::ALL.into_iter().find(|kind| kind.xattr_name() == name)
 }
 
-fn supported(name: Name) -> Result<Name> {
+pub(crate) fn supported(name: Name) -> Result<Name> {
     if name.starts_with(USER) || name.starts_with(TRUSTED) { Ok(name) } else { Err(Errno::EOPNOTSUPP.into()) }
 }
 
-fn measure(data: Bytes, room: u32) -> Result<XattrReply> {
+pub(crate) fn measure(data: Bytes, room: u32) -> Result<XattrReply> {
     match room as usize {
         0 => Ok(XattrReply::Size(data.len() as u32)),
         room if room < data.len() => Err(Errno::ERANGE.into()),

@@ -182,7 +182,9 @@ impl Lock {
                 }
             }
             // A server makes the recovery instead.
-            InodeReply::EraEnded(version) if version.term == grants.term() && matches!(term.phase, Phase::Recovering(_)) => {
+            InodeReply::EraEnded(version)
+                if version.term == grants.term() && matches!(term.phase, Phase::Recovering(_)) =>
+            {
                 return Some(Ending::Fail);
             }
             InodeReply::CannotPromise(id) => {

@@ -305,10 +305,12 @@ fn query(set: SetId, query: &Query) -> Checked {
             count("the number of inodes to inspect", inodes.len(), INSPECT_MAX)?;
             inodes.iter().try_for_each(|inode| in_set(set, *inode))
         }
-        Query::Copy(inode, _, wanted) | Query::ReadFrozen(inode, _, wanted) => in_set(set, *inode).and_then(|()| want(wanted)),
+        Query::Copy(inode, _, wanted) | Query::ReadFrozen(inode, _, wanted) => {
+            in_set(set, *inode).and_then(|()| want(wanted))
+        }
         Query::Eras(told) => eras(told),
         Query::Cut(_, Cut::Announce(pause)) => ensure(*pause <= PAUSE_MAX, "a cut's pause is too long"),
-        Query::Cut(_, Cut::Close | Cut::Open) => Ok(()),
+        Query::Cut(_, Cut::Close | Cut::Open) | Query::Held(..) => Ok(()),
         Query::RecoveryEntry(inode) | Query::Claims(inode) | Query::Frozen(inode, _) => in_set(set, *inode),
         Query::Report(report) => usage(report),
     }

@@ -157,7 +157,7 @@ forms! {
         24 Stints { 0 slot: u16, 1 back_from: u32 }, 34 GiveUp(0 last_kept_at: Instant), 35 EndDispute(0 number: u64),
         32 KeepCopy(0 order: u64), 33 Admit,
         180 Eras(0 eras: Eras), 181 Cut(0 era: Era, 1 step: Cut), 182 Frozen(0 inode: InodeId, 1 era: Era),
-        183 ReadFrozen(0 inode: InodeId, 1 version: Version, 2 want: Want),
+        183 ReadFrozen(0 inode: InodeId, 1 version: Version, 2 want: Want), 184 Held(0 era: Era, 1 from: (Era, InodeId)),
         13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
     struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }
@@ -172,7 +172,7 @@ forms! {
         5 Inspected(0 inspected: Vec<Inspected>), 6 Copied(0 version: Version, 1 data: Data),
         7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
         9 Claims(0 claims: Vec<Claim>), 10 Done, 11 Unable,
-        180 Eras(0 eras: Eras), 181 Frozen(0 frozen: Box<Frozen>),
+        180 Eras(0 eras: Eras), 181 Frozen(0 frozen: Box<Frozen>), 182 Held(0 stripes: u64, 1 next: Option<(Era, InodeId)>),
         20 Testimony(0 testimony: Box<Testimony>), 21 Ledger(0 page: LedgerPage), 22 Debts(0 debts: Vec<OpId>),
         23 Arrears(0 arrears: Arrears), 24 Stints(0 stints: Vec<Stint>), 32 KeptCopy(0 outcome: KeptCopy),
         12 Probed {

@@ -217,12 +217,18 @@ impl<'a> Copier<'a> {
     }
 
     /// The same for a kept version. `mended` has the stripes and their versions that need no more.
-    pub(super) async fn mend_kept(mut self, stripes: Range<u64>, mended: &mut BTreeSet<(u64, u64)>) -> Result<()> {
+    pub(super) async fn mend_kept(
+        mut self,
+        stripes: Range<u64>,
+        mended: &mut BTreeSet<(u64, u64)>,
+    ) -> Result<()> {
         let (Self { healer, inode, target, .. }, mut is_whole) = (&self, true);
         let (healer, inode, at) = (*healer, *inode, At::Frozen(*target));
         self.awaits = Awaits::AllPeers;
         for step in steps(&RangeSet::from_iter([stripes])) {
-            let Some(read) = healer.with_local(|local| local.fragments(inode, at, step.clone()))? else { break };
+            let Some(read) = healer.with_local(|local| local.fragments(inode, at, step.clone()))? else {
+                break;
+            };
             let ours = healer.load(Deferred::new(read.needs_disk(), || read.load())).await?;
             let is_new = |stripe: &u64| ours.version(*stripe).is_some_and(|it| mended.insert((*stripe, it)));
             let lost = lost_stripes(&ours).into_iter().flatten().filter(is_new);
@@ -431,12 +437,10 @@ impl<'a> Copier<'a> {
         let subject = if self.is_frozen { Subject::FrozenData } else { Subject::Data };
         let query = if self.is_frozen { Query::ReadFrozen } else { Query::Copy };
         match self.relay {
-            Some(leader) => {
-                match healer.ask_through(leader, inode, source, subject(target, want)).await? {
-                    Finding::Data(data) => Some((target, data)),
-                    _ => None,
-                }
-            }
+            Some(leader) => match healer.ask_through(leader, inode, source, subject(target, want)).await? {
+                Finding::Data(data) => Some((target, data)),
+                _ => None,
+            },
             None => match healer.ask(source, query(inode, target, want)).await? {
                 (_, Answer::Copied(at, data)) => Some((at, data)),
                 _ => None,

@@ -72,7 +72,11 @@ impl Healer {
         let is_trusted = self.with_local(|local| {
             Ok(local.copy(inode)?.replica_state.committed != Version::ZERO && !local.is_unconfirmed(inode))
         })? && route != Route::Salvage;
-        let mut from = unless_planted!(if inode.is_counter() { end } else { born }, "snapshot-repair-only-the-head", end);
+        let mut from = unless_planted!(
+            if inode.is_counter() { end } else { born },
+            "snapshot-repair-only-the-head",
+            end
+        );
         while let Some(era) = self.first_live(from..end) {
             let ours = self.with_local(|local| Ok(local.copy(inode)?.history.of(era).cloned()))?;
             if let Some(ours) = ours.as_ref().filter(|_| is_trusted) {
@@ -92,7 +96,12 @@ impl Healer {
     }
 
     /// The same before a copy takes a tombstone, which ends any quarantine.
-    pub(super) async fn copy_history_of_deleted(&self, inode: InodeId, last: &Metadata, route: Route) -> Result<()> {
+    pub(super) async fn copy_history_of_deleted(
+        &self,
+        inode: InodeId,
+        last: &Metadata,
+        route: Route,
+    ) -> Result<()> {
         if self.first_live(last.tag.born..last.tag.era).is_none() {
             return Ok(());
         }
@@ -101,7 +110,8 @@ impl Healer {
     }
 
     pub(super) fn is_retired(&self, inode: InodeId) -> bool {
-        self.with_local(|local| local.copy(inode).map(|it| it.is_deleted() && !it.is_tombstone())).unwrap_or(false)
+        self.with_local(|local| local.copy(inode).map(|it| it.is_deleted() && !it.is_tombstone()))
+            .unwrap_or(false)
     }
 
     fn first_live(&self, eras: Range<Era>) -> Option<Era> {
@@ -196,7 +206,10 @@ impl Healer {
             local.chores().recovering.insert(inode);
             self.spawn(self.clone().recover_for_mount(inode));
         }
-        if !local.chores().is_sweeping && !std::mem::replace(&mut local.chores().is_swept, true) && local.store().ledger().eras().decided > Era(0) {
+        if !local.chores().is_sweeping
+            && !std::mem::replace(&mut local.chores().is_swept, true)
+            && local.store().ledger().eras().decided > Era(0)
+        {
             local.chores().is_sweeping = true;
             self.spawn(self.clone().sweep());
         }
@@ -238,7 +251,8 @@ impl Healer {
             let page = self.load(read).await?;
             let Some(last) = page.last() else { return Ok(()) };
             from = (last.until, InodeId(last.inode.0 + 1));
-            let inodes = page.iter().filter(|keep| keep.metadata.tag.era >= dead.start).map(|keep| keep.inode);
+            let inodes =
+                page.iter().filter(|keep| keep.metadata.tag.era >= dead.start).map(|keep| keep.inode);
             self.drop_dead(&Vec::from_iter(inodes), &dead).await?;
         }
     }
@@ -273,6 +287,7 @@ fn is_beyond_repair(found: &[(ServerId, Frozen)]) -> bool {
 
 /// Drops the versions that the snapshots from an era on have.
 fn drop_after(local: &mut Local, inode: InodeId, era: Era) -> crate::Result<()> {
-    let first = local.copy(inode)?.history.kept.iter().find(|kept| kept.eras.end > era).map(|kept| kept.eras.start);
+    let first =
+        local.copy(inode)?.history.kept.iter().find(|kept| kept.eras.end > era).map(|kept| kept.eras.start);
     first.map_or(Ok(()), |first| local.log(inode, WalRecord::Unkeep(first..Era(u32::MAX))))
 }

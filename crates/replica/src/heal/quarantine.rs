@@ -44,10 +44,7 @@ pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<boo
     // A copy that has nothing but a deletion agrees with the peers, and a recovery may need its vote to commit that.
     let ReplicaState { committed, partial, .. } = replica.replica_state;
     let agrees = committed == Version::ZERO && !partial && has_prepared_deletion(replica);
-    if has_no_trace(&replica.replica_state)
-        || replica.quarantined.is_some()
-        || replica.is_deleted()
-        || agrees
+    if has_no_trace(&replica.replica_state) || replica.quarantined.is_some() || replica.is_deleted() || agrees
     {
         return Ok(true);
     }

@@ -329,7 +329,8 @@ impl Healer {
         for stripes in damaged {
             let committed = self.with_local(|local| Ok(local.copy(inode)?.replica_state.committed))?;
             if committed != Version::ZERO {
-                let head = Copier::new(self, inode, committed, self.others()).repair_fragments(stripes.clone());
+                let head =
+                    Copier::new(self, inode, committed, self.others()).repair_fragments(stripes.clone());
                 match head.await.and(self.mend_history(inode, stripes.clone()).await) {
                     Err(RetryReason::Unrepairable) => {
                         is_unrepairable = true;

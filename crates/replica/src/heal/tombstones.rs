@@ -89,7 +89,9 @@ impl Healer {
 /// its rebuild may never end. If its old folder is put back, the other peers' lack shows that copy to be stale. That
 /// argument holds for only one such peer.
 fn no_peer_needs_it(views: &[View]) -> bool {
-    let knows = |(_, view): &&View| view.metadata.life == Life::Gone && !view.has_history || has_no_trace(&view.replica_state);
+    let knows = |(_, view): &&View| {
+        view.metadata.life == Life::Gone && !view.has_history || has_no_trace(&view.replica_state)
+    };
     let is_empty = |(_, view): &View| view.replica_state.last == Version::ZERO;
     let others: Vec<_> = views.iter().filter(|view| !knows(view)).collect();
     views.len() == SET_SIZE - 1 && others.len() <= FORGETFUL_MAX && others.into_iter().all(is_empty)

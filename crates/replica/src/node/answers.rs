@@ -38,6 +38,12 @@ impl ServerState {
             Query::Frozen(..) if !self.admission.serves(self.sessions.host(link).is_some()) => Answer::Unable,
             Query::Frozen(inode, era) => frozen::find(&mut context!(self), inode, era)?
                 .map_or(Answer::Unable, |found| Answer::Frozen(Box::new(found))),
+            Query::Held(era, from) if self.peering.is_own_store_intact() => {
+                let read =
+                    self.store.held_alone(era, from).map(|(stripes, next)| Answer::Held(stripes, next));
+                return self.answer_once_read(link, serial, read);
+            }
+            Query::Held(..) => Answer::Unable,
             Query::ReadFrozen(inode, at, want) => {
                 return self.shard.reads.read_frozen(&mut context!(self), link, serial, inode, at, want);
             }

@@ -12,6 +12,7 @@ use sixfold_store::WalRecord;
 
 use super::ServerState;
 use crate::Result;
+use crate::era_gate::EraGate;
 
 impl ServerState {
     pub(super) fn send_eras(&mut self, link: LinkId) {
@@ -29,8 +30,11 @@ impl ServerState {
     fn note_eras(&mut self, eras: &Eras) -> Result<()> {
         let known = self.store.ledger().eras();
         let eras = known.joined_with(eras);
-        if eras.newest > known.newest {
-            self.gate.announce(eras.newest, PAUSE, self.now);
+        match eras.newest > known.newest {
+            true if self.peering.votes() => self.gate.announce(eras.newest, PAUSE, self.now),
+            // It may have closed with a disk that it has lost.
+            true => self.gate = EraGate::new(eras.newest),
+            false => {}
         }
         if eras != *known {
             self.store.log(InodeId::counter(self.peering.id().set()), WalRecord::Eras(eras))?;

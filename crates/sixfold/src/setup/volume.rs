@@ -78,7 +78,7 @@ fn listed(words: &[String]) -> Result<Vec<String>> {
 fn create(file: &Path, addresses: &[String]) -> Result<()> {
     let is_made = file.exists() && AdminDir::open(file).is_ok_and(|it| it.volume().addresses() == addresses);
     if !is_made {
-        AdminDir::create(file, Volume::new(VolumeId(random()), addresses)?)?;
+        AdminDir::create(file, Volume::new(VolumeId(random()), addresses)?.with_snapshot_schedule())?;
     }
     let volume = Volume::load(file)?;
     match is_made {
@@ -87,6 +87,12 @@ fn create(file: &Path, addresses: &[String]) -> Result<()> {
             volume.id()
         )),
         false => say(format_args!("Made volume {}.", volume.id())),
+    }
+    if !is_made {
+        let minutes = sixfold_fs::snapshots::USUAL_INTERVAL.as_secs() / 60;
+        say(format_args!(
+            "Its servers take a snapshot every {minutes} min; `sixfold snapshot schedule` changes that."
+        ));
     }
     introduce(file, &volume, volume.servers());
     let client = credential_path(file, Role::Client);

@@ -29,6 +29,7 @@ mod posix;
 mod restores;
 mod seeing;
 mod shutting_out;
+mod snapshots;
 mod sound_sets;
 mod support;
 mod tree;

@@ -13,7 +13,7 @@ const SIZES: [usize; 12] =
     [0, 1, 1023, 1024, 1025, 4095, 4096, 4097, 70_001, 1 << 20, (1 << 20) + 1, 3_333_333];
 
 /// Makes a tree on the local disk, and copies it in through mount 0.
-fn copy_tree_in(cluster: &Cluster) {
+pub(crate) fn copy_tree_in(cluster: &Cluster) {
     let original = cluster.dir.join("original");
     for shot in 0..SIZES.len() {
         let dir = original.join(format!("show/scene {}/shot-{shot}", shot % 3));
@@ -30,7 +30,7 @@ fn copy_tree_in(cluster: &Cluster) {
 }
 
 /// Each path's mode, time of last change, and contents.
-fn describe(root: &Path) -> BTreeMap<PathBuf, (u32, i64, i64, Vec<u8>)> {
+pub(crate) fn describe(root: &Path) -> BTreeMap<PathBuf, (u32, i64, i64, Vec<u8>)> {
     let (mut found, mut unvisited) = (BTreeMap::new(), vec![root.to_owned()]);
     while let Some(path) = unvisited.pop() {
         let facts = path.symlink_metadata().unwrap_or_else(|error| panic!("{}: {error}", path.display()));

@@ -60,14 +60,23 @@ impl Base {
                 let key = Key(Bytes::copy_from_slice(&key[row::LAYER_PREFIX..]));
                 Ok((key, storage.decode::<format::KeptItem>(&value)?))
             });
-            take_page(rows.map_while(|row| row.map_err(|error| failure = Err(error)).ok()), &mut items, &mut end);
+            take_page(
+                rows.map_while(|row| row.map_err(|error| failure = Err(error)).ok()),
+                &mut items,
+                &mut end,
+            );
             failure?;
         }
         Ok((items, end))
     }
 
     /// The first `limit` spans that have any of `stripes`. They may reach beyond those.
-    pub(crate) fn spans(&self, storage: &Storage, mut stripes: Range<u64>, limit: usize) -> Result<Vec<Span>> {
+    pub(crate) fn spans(
+        &self,
+        storage: &Storage,
+        mut stripes: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<Span>> {
         if self.layers.is_empty() {
             return storage.spans(self.inode, stripes).take(limit).collect();
         }
@@ -76,7 +85,8 @@ impl Base {
             let (mut window, mut spans) = (stripes.clone(), Spans::default());
             lay(storage.spans(self.inode, window.clone()), &mut window, &mut spans)?;
             for &layer in &self.layers {
-                let rows = storage.values::<format::LayerSpan>(row::kept_spans(self.inode, layer, window.start));
+                let rows =
+                    storage.values::<format::LayerSpan>(row::kept_spans(self.inode, layer, window.start));
                 lay(rows.map(|row| row.map(Span::from)), &mut window, &mut spans)?;
             }
             stripes.start = window.end;
@@ -120,7 +130,12 @@ pub(crate) fn find_metadata(
 }
 
 /// Prepares to read the first `limit` kept versions that end in an era from `from` up to `last`, by that era and then by inode.
-pub(crate) fn listed(storage: Arc<Storage>, from: (Era, InodeId), last: Era, limit: usize) -> Deferred<Vec<Keep>> {
+pub(crate) fn listed(
+    storage: Arc<Storage>,
+    from: (Era, InodeId),
+    last: Era,
+    limit: usize,
+) -> Deferred<Vec<Keep>> {
     let keys = row::kept_version(from.0, from.1)..row::kept_version(last, InodeId::END);
     Deferred::new(true, move || storage.values::<format::Keep>(keys).take(limit).collect())
 }

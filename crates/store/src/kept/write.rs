@@ -77,7 +77,8 @@ impl Mover<'_, '_> {
         head.cover(Span::hole(ALL_STRIPES), drop);
         for stripes in written.iter() {
             let decode = |value: &[u8]| self.writes.storage.decode::<format::Span>(value);
-            let rows = self.scan(row::spans(self.inode, stripes), |row| Ok(decode(row)?.stripes.start < stripes.end))?;
+            let rows = self
+                .scan(row::spans(self.inode, stripes), |row| Ok(decode(row)?.stripes.start < stripes.end))?;
             for (key, value) in rows {
                 head.cover(self.writes.storage.decode::<format::Span>(&value)?, drop);
                 self.writes.batch.insert(key, None);
@@ -111,7 +112,9 @@ impl Mover<'_, '_> {
 
     /// One hole from the version's end on spares every later append a row.
     fn begin_layer(&mut self, layer: u32, keep: &Keep) {
-        self.writes.batch.insert(row::kept_version(keep.until, self.inode), Some(format::Keep::to_bytes(keep)));
+        self.writes
+            .batch
+            .insert(row::kept_version(keep.until, self.inode), Some(format::Keep::to_bytes(keep)));
         if !self.inode.is_directory() {
             self.put(layer, Span::hole(stripes_of(0..keep.metadata.length).end..u64::MAX));
         }
@@ -193,7 +196,8 @@ impl Mover<'_, '_> {
 
     fn put(&mut self, layer: u32, span: Span) {
         let key = row::kept_span(self.inode, layer, span.stripes.end);
-        let row = LayerSpan { stripes: span.stripes.clone(), span: (span.place != Place::Hole).then_some(span) };
+        let row =
+            LayerSpan { stripes: span.stripes.clone(), span: (span.place != Place::Hole).then_some(span) };
         self.writes.batch.insert(key, Some(format::LayerSpan::to_bytes(&row)));
     }
 
@@ -202,7 +206,11 @@ impl Mover<'_, '_> {
     }
 
     /// The rows among `keys`, up to the first whose value is not `wanted`.
-    fn scan(&self, keys: Range<Vec<u8>>, wanted: impl Fn(&[u8]) -> Result<bool>) -> Result<BTreeMap<Vec<u8>, Bytes>> {
+    fn scan(
+        &self,
+        keys: Range<Vec<u8>>,
+        wanted: impl Fn(&[u8]) -> Result<bool>,
+    ) -> Result<BTreeMap<Vec<u8>, Bytes>> {
         let mut rows = BTreeMap::new();
         for row in self.writes.storage.scan(keys.clone()) {
             let (key, value) = row?;
@@ -213,7 +221,8 @@ impl Mover<'_, '_> {
                 rows.insert(key.to_vec(), value);
             }
         }
-        for (key, value) in self.writes.batch.range(keys).filter_map(|(key, row)| Some((key, row.as_ref()?))) {
+        for (key, value) in self.writes.batch.range(keys).filter_map(|(key, row)| Some((key, row.as_ref()?)))
+        {
             if !wanted(value)? {
                 break;
             }

@@ -5,6 +5,7 @@ mod faults;
 mod folder;
 mod forgery;
 mod kept_copies;
+mod kept_versions;
 mod levels;
 mod losses;
 mod model;

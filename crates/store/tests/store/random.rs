@@ -2,7 +2,7 @@
 //!
 //! `STORE_SEEDS=100000` runs more seeds.
 
-mod records;
+pub(crate) mod records;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,7 +38,7 @@ struct Run {
     reads: Vec<Box<dyn FnOnce()>>,
 }
 
-fn seeds(default: u64) -> impl Iterator<Item = u64> {
+pub(crate) fn seeds(default: u64) -> impl Iterator<Item = u64> {
     let count = std::env::var("STORE_SEEDS").map_or(default, |count| count.parse().unwrap());
     (0..count).inspect(|seed| println!("seed {seed}"))
 }

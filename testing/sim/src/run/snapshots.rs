@@ -149,7 +149,9 @@ impl Run {
     fn compare_picture(&mut self, snapshot: Snapshot, picture: Picture) -> Verdict {
         self.world.tally.add("snapshots.read", 1);
         if let Some((_, first)) = self.album().pictures.get(&snapshot.era) {
-            return first.difference(&picture).map_or(Ok(()), |it| Err(format!("{snapshot:?} has changed: {it}")));
+            return first
+                .difference(&picture)
+                .map_or(Ok(()), |it| Err(format!("{snapshot:?} has changed: {it}")));
         }
         let taker = snapshot.name.split('-').next().and_then(|node| node.parse().ok());
         let instant = self.world.cuts[&(taker.expect("it is named after its taker"), snapshot.era)];
@@ -181,7 +183,9 @@ impl Run {
 
     /// Each set is read without two of its servers, and then without two others.
     fn check_any_four_show(&mut self, listed: &[Snapshot]) -> Verdict {
-        let orders = Vec::from_iter((0..self.plan.sets).map(|set| some_of_set(set * SET_SIZE, SET_SIZE, &mut self.rng)));
+        let orders = Vec::from_iter(
+            (0..self.plan.sets).map(|set| some_of_set(set * SET_SIZE, SET_SIZE, &mut self.rng)),
+        );
         for pair in [1..3, 3..5] {
             let away = Vec::from_iter(orders.iter().flat_map(|order| order[pair.clone()].to_vec()));
             away.iter().for_each(|server| self.world.stop(*server, Stop::Crash));
@@ -208,7 +212,9 @@ impl Run {
             let inodes = Vec::from_iter(self.world.inodes.iter().copied());
             match self.on(admin, async |client| first_with_history(&client, inodes).await)? {
                 None => return self.check_healing(),
-                Some(inode) if self.world.now() >= deadline => return Err(format!("inode {inode} still has kept versions")),
+                Some(inode) if self.world.now() >= deadline => {
+                    return Err(format!("inode {inode} still has kept versions"));
+                }
                 Some(_) => {}
             }
         }

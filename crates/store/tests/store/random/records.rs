@@ -44,7 +44,7 @@ pub(super) fn record(rng: &mut Rng, model: &Model) -> WalRecord {
     }
 }
 
-pub(super) fn stripes(rng: &mut Rng) -> Range<u64> {
+pub(crate) fn stripes(rng: &mut Rng) -> Range<u64> {
     let (first, longest) = (rng.u64(..40), if rng.bool() { 2 } else { 12 });
     first..first + rng.u64(1..=longest)
 }
@@ -70,7 +70,7 @@ fn fragments(rng: &mut Rng, stripes: &Range<u64>) -> Bytes {
     fragments.into()
 }
 
-fn change(rng: &mut Rng) -> Change<FRAGMENT> {
+pub(crate) fn change(rng: &mut Rng) -> Change<FRAGMENT> {
     let mut change = Change { metadata: metadata(rng), ..Change::default() };
     for _ in 0..rng.u8(..4) {
         let stripes = stripes(rng);

@@ -109,6 +109,16 @@ fn promises_hold_while_the_level_is_raised_amid_faults() {
 }
 
 #[test]
+fn snapshots_among_faults_are_each_one_instant_and_never_change() {
+    let summary = simulate_all(0..150, Runs::Snapshots, 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert_reached(
+        &summary,
+        &["snapshots.deleted", "snapshots.failed", "server.entries_cut_off", "disk.empty"],
+    );
+}
+
+#[test]
 fn a_long_life_within_the_fault_budget_costs_no_mend_and_hides_no_restore() {
     let summary = simulate_all(0..100, Runs::Lives, 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);

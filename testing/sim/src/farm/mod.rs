@@ -35,6 +35,7 @@ mod restores;
 mod reverts;
 mod rollbacks;
 mod slowest_call;
+mod snapshots;
 mod split_sets;
 mod streams;
 mod unsound_fifth;

@@ -289,8 +289,9 @@ impl State {
     pub(crate) fn is_unsettled(&self) -> bool {
         let Replica { replica_state, metadata, prepared, .. } = &self.replica;
         let undecided = !prepared.is_empty() || replica_state.promised > replica_state.last.epoch;
-        let is_set_apart =
-            self.replica.is_deleted() || self.replica.quarantined.is_some() || self.aside.is_some();
+        // A retired inode is compared like a live one, so its copies must come to agree.
+        let is_done = self.replica.is_tombstone() || self.replica.is_deleted() && !undecided;
+        let is_set_apart = is_done || self.replica.quarantined.is_some() || self.aside.is_some();
         self.exists && !is_set_apart && (undecided || replica_state.partial || !metadata.is_settled)
     }
 

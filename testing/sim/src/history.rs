@@ -7,6 +7,7 @@ use std::time::Duration;
 use sixfold_fs::Error;
 use sixfold_fs::ops::{Op, Vote};
 use sixfold_protocol::ClientId;
+use sixfold_protocol::snapshot::PAUSE_MAX;
 
 use crate::call::{Call, Ending, Handle, Observed, Output};
 use crate::check::{self, Harm, LockContext, Picture, Service, Spell};
@@ -200,6 +201,10 @@ impl History {
                 passing
                     .filter(|it| !matches!(it.call, Call::AtOnce(..)))
                     .for_each(|it| it.start = it.start.min(*at));
+                // A dead client's entry of the next era waits in the servers' buffers until the cut is over.
+                let late = calls.iter_mut().filter(|it| it.ending == Ending::Crashed && it.end <= *at);
+                late.filter(|it| *at < it.end + PAUSE_MAX)
+                    .for_each(|it| it.end = *at + Duration::from_nanos(2));
                 calls.push(picture.as_call(*at, *part, top));
             }
             check::linearizable(*part, &calls).map_err(|why| format!("a snapshot is {why}"))

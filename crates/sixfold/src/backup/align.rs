@@ -4,14 +4,17 @@
 //! from different moments. So each inode gets the newest committed version that four folders have. If there is none, it gets
 //! the newest of all: one folder has the whole of its metadata and items, and only the stripes that differ are lost.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use sixfold_log::recovery::{Promises, decide, is_in_sync};
 use sixfold_protocol::entry::{LogEntry, Redundancy, ReplicaState};
+use sixfold_protocol::id::Era;
 use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::message::Promise;
+use sixfold_protocol::snapshot::Eras;
 use sixfold_protocol::{
     BootId, DATA_FRAGMENTS, InodeId, READ_QUORUM, SET_SIZE, STRIPE, TermId, Version, code,
 };
@@ -34,6 +37,7 @@ pub(super) enum Lack {
 /// The `folders` are four or more, of one set, and none has lost data.
 pub(super) fn align(folders: &mut [Folder], progress: &mut Progress) -> Result<BTreeMap<InodeId, Lack>> {
     let (mut lacks, mut count, set) = (BTreeMap::new(), 0_u64, folders[0].server.set());
+    align_eras(folders)?;
     let known_damage = folders.iter_mut().flat_map(|it| std::iter::from_fn(|| it.store.poll_damaged()));
     let damaged = BTreeSet::from_iter(known_damage.map(|(inode, _)| inode));
     let mut cursor = Cursor::over_all_buckets();
@@ -54,6 +58,22 @@ pub(super) fn align(folders: &mut [Folder], progress: &mut Progress) -> Result<B
         folders.iter_mut().try_for_each(Folder::sync)?;
     }
     Ok(lacks)
+}
+
+/// A snapshot that was taken after three of six folders had been copied is not in the backup.
+fn align_eras(folders: &mut [Folder]) -> Result<()> {
+    let mut known = Vec::from_iter(folders.iter().map(|folder| folder.store.ledger().eras().clone()));
+    known.sort_by_key(|eras| Reverse(eras.newest));
+    let (all, ended) =
+        (known.iter().fold(Eras::default(), |all, it| all.joined_with(it)), known[READ_QUORUM - 1].newest);
+    if ended == all.newest {
+        return Ok(());
+    }
+    let live = (0..ended.0).map(Era).filter(|era| !all.is_dead(*era)).collect();
+    let eras = Eras { decided: all.decided.max(all.newest), live, ..all };
+    folders
+        .iter_mut()
+        .try_for_each(|it| it.log(InodeId::counter(it.server.set()), WalRecord::Eras(eras.clone())))
 }
 
 fn align_inode(folders: &mut [Folder], inode: InodeId, is_damaged: bool) -> Result<Option<Lack>> {

@@ -108,13 +108,18 @@ fn a_mount_can_neither_take_nor_delete_nor_alter_a_snapshot() {
     farm.write(admin, file, LINE);
     let era = farm.take(admin, "a");
 
-    assert!(farm.answer(mount, async |client| snapshots::take(&client, "b", false).await).is_err());
-    assert!(farm.answer(mount, async move |client| snapshots::delete(&client, vec![era]).await).is_err());
+    farm.world.forger = Some(mount);
+    farm.start(mount, async |client| snapshots::take(&client, "b", false).await);
+    farm.start(mount, async move |client| snapshots::delete(&client, vec![era]).await);
     let all_dead = Query::Eras(Eras { decided: Era(9), ..Eras::default() });
     for query in [all_dead, Query::Cut(era.next(), Cut::Announce(PAUSE))] {
+        farm.pass(SECOND);
         let answer = farm.answer(mount, async move |client| client.ask(SetId(0).server(0), query).await);
         assert!(!matches!(answer, Ok(Answer::Done | Answer::Eras(_))), "{answer:?}");
     }
+    farm.pass(10 * SECOND);
+    farm.world.stop(mount, Stop::Crash);
+    farm.pass(SECOND);
 
     farm.world.tamper(forger, move |request| {
         if let Request::Inode(_, InodeRequest::Append { entry, .. }) = request {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sixfold_fs::snapshots::{self, Snapshot};
 use sixfold_fs::{Client, Locking, Result};
+use sixfold_protocol::access::Role;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::snapshot::{Frozen, agreed};
@@ -33,6 +34,10 @@ pub(crate) fn run_snapshots(seed: u64, detail: Detail) -> Report {
     let mut plan = if rng.one_in(8) { Plan::for_popular_names(&mut rng) } else { Plan::draw(&mut rng) };
     plan.sets = rng.usize(1..=2);
     plan.scenario = plan.sequel.take().filter(|_| rng.one_in(3)).unwrap_or(plan.scenario);
+    // A thief with an administrator's or a server's credential may delete snapshots.
+    if let Scenario::Attack(role) = &mut plan.scenario {
+        *role = Role::Client.min(*role);
+    }
     if let Scenario::Storm(faults) = &mut plan.scenario {
         let forgets = [Damage::Empty, Damage::Rollback, Damage::FlippedBits].map(Fault::Forget);
         faults.extend(rng.bool().then(|| rng.pick(&forgets)));
@@ -164,13 +169,20 @@ impl Run {
         let inodes = self.world.inodes.iter().filter(|inode| !inode.is_counter());
         let all = Vec::from_iter(inodes.flat_map(|inode| listed.iter().map(|it| (it.era, *inode))));
         let differing = self.on(admin, async |client| {
+            let deadline = client.now() + FREED_WITHIN;
             for (era, inode) in all {
                 let mut found = Vec::new();
                 for server in inode.set().servers() {
-                    found.push(match client.ask(server, Query::Frozen(inode, era)).await? {
-                        Answer::Frozen(frozen) => (server, *frozen),
-                        _ => (server, Frozen::Unsettled),
-                    });
+                    // A promise for an inode that a server has never stored is tidied last, after its peers' tombstones.
+                    let mut frozen = Frozen::Unsettled;
+                    while let Answer::Frozen(answer) = client.ask(server, Query::Frozen(inode, era)).await? {
+                        frozen = *answer;
+                        if frozen != Frozen::Unsettled || client.now() >= deadline {
+                            break;
+                        }
+                        client.sleep(Duration::from_secs(1)).await;
+                    }
+                    found.push((server, frozen));
                 }
                 if agreed(&found, SET_SIZE).is_none() {
                     return Ok(Some(format!("the servers differ on inode {inode} in era {era}: {found:?}")));

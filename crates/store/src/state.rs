@@ -268,7 +268,9 @@ impl State {
 
     /// What the inode adds to its bucket's digest. The index keeps the digests, so this is part of the disk format.
     pub(crate) fn digest(&self, inode: InodeId) -> u64 {
-        let ReplicaState { last, partial, .. } = self.replica.replica_state;
+        let ReplicaState { committed, last, partial, .. } = self.replica.replica_state;
+        // Nobody will ever commit a recovery entry that follows a deletion.
+        let last = if self.replica.is_deleted() { committed } else { last };
         let words = [inode.0, last.epoch, last.seq, last.term.0, partial.into()];
         if self.is_listed() { xxh3_64(words.map(u64::to_le_bytes).as_flattened()) } else { 0 }
     }
@@ -289,9 +291,8 @@ impl State {
     pub(crate) fn is_unsettled(&self) -> bool {
         let Replica { replica_state, metadata, prepared, .. } = &self.replica;
         let undecided = !prepared.is_empty() || replica_state.promised > replica_state.last.epoch;
-        // A retired inode is compared like a live one, so its copies must come to agree.
-        let is_done = self.replica.is_tombstone() || self.replica.is_deleted() && !undecided;
-        let is_set_apart = is_done || self.replica.quarantined.is_some() || self.aside.is_some();
+        let is_set_apart =
+            self.replica.is_deleted() || self.replica.quarantined.is_some() || self.aside.is_some();
         self.exists && !is_set_apart && (undecided || replica_state.partial || !metadata.is_settled)
     }
 

@@ -145,6 +145,9 @@ impl Census {
             let Inspected { replica_state, metadata, .. } = &copies[0];
             let in_sync = |copy: &Inspected| {
                 let ReplicaState { committed, last, partial, .. } = copy.replica_state;
+                // A recovery entry that follows a deletion goes with the tombstone, which a snapshot can put off.
+                let last =
+                    if copy.has_history && copy.metadata.life == Life::Gone { committed } else { last };
                 (committed, last, partial, &copy.metadata)
                     == (replica_state.committed, replica_state.committed, false, metadata)
             };

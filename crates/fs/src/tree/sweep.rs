@@ -5,6 +5,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use parking_lot::Mutex;
+use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::{InodeId, ServerId, SetId};
 
@@ -43,6 +44,10 @@ impl Walk<'_> {
             while !unread.is_empty() {
                 let (inspected, mut directories) = (self.inspect(unread).await?, Vec::new());
                 for (&inode, copies) in unread.iter().zip(&inspected) {
+                    // It has been deleted, and only snapshots have it.
+                    if copies.iter().all(|(_, copy)| copy.has_history && copy.metadata.life == Life::Gone) {
+                        continue;
+                    }
                     let at_rest = self.sweep_inode(inode, copies, &lost);
                     if inode.is_directory() {
                         directories.push(self.sweep_directory(inode, at_rest, &lost));

@@ -81,10 +81,10 @@ fn nothing_changes_a_snapshot_and_it_keeps_its_permissions() {
         errno(fs::rename(live.join("open"), &file)),
         errno(fs::create_dir(live.join(".snapshots/b"))),
         errno(fs::remove_dir(&kept)),
-        errno(fs::rename(live.join(".snapshots"), live.join("moved"))),
         setxattr(&file, "user.note", b"x", XattrFlags::empty()).err(),
     ];
-    assert_eq!(refusals, [Some(Errno::ROFS); 10]);
+    assert_eq!(refusals, [Some(Errno::ROFS); 9]);
+    assert_eq!(errno(fs::rename(live.join(".snapshots"), live.join("moved"))), Some(Errno::NOENT));
     assert_eq!(errno(fs::hard_link(&file, live.join("link"))), Some(Errno::XDEV));
     fs::copy(&file, live.join("copy")).unwrap();
     assert_eq!([&file, &live.join("copy")].map(|it| fs::read_to_string(it).unwrap()), ["old", "old"]);

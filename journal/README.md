@@ -49,6 +49,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [keeping-the-device](decisions/keeping-the-device.md) | Keeping the device when a mount is killed | current |
 | [kept-copies](decisions/kept-copies.md) | A salvage keeps a copy of each store, and has no undo of its own | current |
 | [kept-replies](decisions/kept-replies.md) | Replies that outlive their inodes | current |
+| [kept-versions](decisions/kept-versions.md) | Kept versions are undo layers in the store | current |
 | [kernel-modes](decisions/kernel-modes.md) | Which of the kernel's modes to take | current |
 | [last-copies](decisions/last-copies.md) | Only an operator gives up a last copy | current |
 | [leader](decisions/leader.md) | The leader of a log, in parts | current |
@@ -97,6 +98,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [seeing](decisions/seeing.md) | Seeing from the mounts, evicting by lease, and checking a moving tree | current |
 | [setting-aside](decisions/setting-aside.md) | When a store is set aside | current |
 | [simulator](decisions/simulator.md) | A simulator that can tell when it is blind | current |
+| [snapshot-eras](decisions/snapshot-eras.md) | A snapshot is the end of an era | current |
 | [stale-copies](decisions/stale-copies.md) | Sizes and link counts that the kernel discards | current |
 | [stat-in-doubt](decisions/stat-in-doubt.md) | What a `stat` shows while a change across sets is in doubt | current |
 | [state-machine](decisions/state-machine.md) | Parting the file system from the log | current |

@@ -88,7 +88,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::List(Inquiry { access, json }) => {
             let connection = connect(&access)?;
             let listing = list(connection.client().clone(), connection.volume().has_snapshot_schedule());
-            report(&connection.block_on(listing)?, json)
+            let listing = connection.block_on(listing);
+            connection.close();
+            report(&listing?, json)
         }
         Command::Diff { old, new, path, inquiry } => {
             on(&inquiry.access, |client| diff(client, [old, new], path, inquiry.json))

@@ -79,14 +79,14 @@ impl Catalog {
     }
 }
 
-/// Gives the encoded [`Catalog`].
+/// Gives the encoded [`Catalog`]. A dead mount's lease on the counter would hold up the creates on its set.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ReadCatalog;
 
 impl Operation for ReadCatalog {
     type Output = Bytes;
     const PROPERTIES: Properties =
-        Properties { needs_home: true, prefers_home: true, reply_bytes: COPY_BYTES, ..Properties::READ };
+        Properties { shuns_leases: true, prefers_home: true, reply_bytes: COPY_BYTES, ..Properties::READ };
     no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<Bytes> {

@@ -292,8 +292,7 @@ impl StateMachine for InodeState {
     /// An intent takes effect when its transaction commits, which happens on another inode. A file's set-id bits are
     /// dropped by writes, which do not recall the stable part.
     fn may_lease(&self, part: &Part) -> bool {
-        // A dead mount's lease on a counter would hold up every create on its set.
-        self.attrs().filter(|_| self.numbering.is_none()).is_some_and(|attrs| match part {
+        self.attrs().is_some_and(|attrs| match part {
             Part::Whole => {
                 self.intents.is_empty() && self.tx_records.is_empty() && self.page_holder.is_none()
             }

@@ -40,4 +40,4 @@ snapshot. This needs one rule of the design for names: an outcome follows from t
 - A server that is cut off from all its peers cannot hear of an era that it has missed, and takes no writes until it does.
 - A hostile mount can drop or hide an entry of an ended era that was never committed and that no recovery has settled. No reader has seen such a version, since it would have waited.
 - `diff` walks both trees. The index has the versions by the era that ended them, so it could list only those. It would then need each inode's paths in a snapshot, and a rule for intents.
-- `fsck` checks the live tree, and that the servers agree on retired inodes. It does not walk snapshots.
+- `fsck --snapshot` walks from the top, so it finds no orphan in a snapshot.

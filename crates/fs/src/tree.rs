@@ -21,6 +21,7 @@ mod orphans;
 mod pointers;
 mod report;
 mod sieve;
+mod snapshot;
 mod sweep;
 
 use futures::{StreamExt, stream};
@@ -29,6 +30,7 @@ use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, SetId};
 
 pub use self::report::{Event, Fault, Problem, Report, Totals, path_of};
 use self::sieve::Sieve;
+pub use self::snapshot::check_snapshot;
 use crate::item::DirEntry;
 use crate::ops::{NoteFilledIn, Repoint};
 use crate::transaction::{self, Transaction};

@@ -10,6 +10,7 @@ use std::{fmt, thread};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use sixfold_fs::snapshots::Reader;
 use sixfold_fs::tree::{self, Event, Fault, Problem, Totals};
 
 use crate::advice::command;
@@ -32,6 +33,9 @@ pub(crate) struct Args {
     // mend a set that has gone back. Turn it on if a check says so. See journal/decisions/mending.md.
     #[arg(long, alias = "raise-link-counts")]
     repair: bool,
+    /// Check the tree of this snapshot instead.
+    #[arg(long, value_name = "NAME", conflicts_with = "repair")]
+    snapshot: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -50,6 +54,8 @@ struct Located {
     problem: Problem,
     /// One of its inode's names, if any leads to it from the top.
     path: Option<String>,
+    #[serde(skip)]
+    is_in_snapshot: bool,
 }
 
 struct Checker {
@@ -65,12 +71,20 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     if args.repair {
         checker.mend()?;
     }
-    let found = checker.lasting_problems(Duration::from_secs(args.wait.into()))?;
+    let found = match args.snapshot.clone() {
+        None => checker.lasting_problems(Duration::from_secs(args.wait.into()))?,
+        Some(name) => checker.survey.run(async move |client| {
+            let era = crate::snapshot::find(&client, &name).await?;
+            anyhow::Ok(tree::check_snapshot(&Reader::new(&client), era).await?)
+        })?,
+    };
+    let is_in_snapshot = args.snapshot.is_some();
     let (clean, totals, more_problems) = (found.problems.is_empty(), found.totals, found.more_problems);
     let problems = checker.survey.run(async move |client| {
         let mut located = Vec::new();
         for problem in BTreeSet::from_iter(found.problems) {
-            located.push(Located { path: tree::path_of(&client, problem.inode).await, problem });
+            let path = if is_in_snapshot { None } else { tree::path_of(&client, problem.inode).await };
+            located.push(Located { path, problem, is_in_snapshot });
         }
         located
     });
@@ -141,6 +155,7 @@ impl fmt::Display for Located {
         let Problem { inode, kind, detail } = &self.problem;
         let path = self.path.as_ref().map_or(String::new(), |path| format!(" ({path})"));
         let can_be_mended = match kind {
+            _ if self.is_in_snapshot => false,
             Fault::WrongEntryCount => false,
             Fault::WrongLinkCount => !inode.is_directory(),
             kind => !kind.may_pass(),

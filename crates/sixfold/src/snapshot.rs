@@ -117,7 +117,7 @@ where
     outcome
 }
 
-async fn find(client: &Client, name: &str) -> Result<Era> {
+pub(crate) async fn find(client: &Client, name: &str) -> Result<Era> {
     let catalog = snapshots::catalog(client).await?;
     let missing = || format!("there is no snapshot {name:?}; {} shows them", command("snapshot list"));
     Ok(catalog.find(name.as_bytes()).with_context(missing)?.era)

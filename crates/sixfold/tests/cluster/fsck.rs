@@ -497,3 +497,16 @@ fn renames_under_way_are_no_fault_and_hide_none() {
     left_behind.failed_with(&["(/a/surplus) counts 2 links"]);
     faulty.failed_with(&["(/a/extra) counts 2 links"]);
 }
+
+#[test]
+fn a_snapshot_keeps_the_faults_that_the_tree_had() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let ([file, dir], vandal) = (["file", "dir/"].map(|name| make(&cluster, name)), Vandal::new(&cluster));
+    cluster.tool("snapshot create sound").succeeded();
+    vandal.point(dir, "twin", None, Some(file));
+    vandal.point(dir, "self", None, Some(dir));
+    vandal.point(dir, "nothing", None, Some(InodeId::new(1 << 41, SetId(0), false)));
+    cluster.tool("snapshot create hurt").succeeded();
+    assert_eq!(report(&cluster, "--snapshot sound")["clean"], true);
+    cluster.tool("fsck --snapshot hurt").failed_with(&["wrong-link-count", "wrong-parent", "dangling-name"]);
+}

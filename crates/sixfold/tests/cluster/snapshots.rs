@@ -253,6 +253,7 @@ fn snapshots_among_renames_and_failing_servers_match_the_clients_record_also_aft
     // Two of the four that are left of set 0 have lost their disks.
     cluster.kill([0, 2, 6, 9].map(Node::Server));
     for (number, (before, after)) in record.iter().enumerate().filter(|(number, _)| number % 4 != 0) {
+        cluster.tool(&format!("fsck --snapshot {number}")).succeeded();
         for (index, chain) in chains.iter().enumerate() {
             let seen = files_in(&cluster.path(number % 2, &format!(".snapshots/{number}/{}", chain.name)));
             let mut files = first_files();

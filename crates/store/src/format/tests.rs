@@ -16,12 +16,14 @@ use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::{Life, Metadata, Tag};
 use sixfold_protocol::runs::Runs;
 use sixfold_protocol::salvage::{Plan, Role, Step};
+use sixfold_protocol::snapshot::Eras;
 use sixfold_protocol::{
     BootId, ClientId, GrantId, InodeId, OpId, ServerId, SetId, TermId, Version, VolumeId,
 };
 
 use super::row::{self, Kind};
 use crate::checkpoint::Mark;
+use crate::kept::{Keep, Kept, LayerSpan};
 use crate::record::LoggedRecord;
 use crate::segments::{DriveId, SegmentRow};
 use crate::span::{Place, Span};
@@ -243,6 +245,34 @@ fn list_rows(listing: &mut Listing) {
     }
 }
 
+fn list_kept_versions(listing: &mut Listing) {
+    let keep = Keep { inode: INODE, version: version(2), metadata: metadata(Life::Alive), until: Era(12) };
+    let eras = Eras { newest: Era(3), decided: Era(2), live: [Era(1)].into() };
+    listing.value::<format::Keep>("kept version", &keep);
+    listing.value::<format::Eras>("eras", &eras);
+    listing.value::<format::KeptItem>("kept item", &Some("value".into()));
+    listing.value::<format::LayerSpan>("kept span", &LayerSpan { stripes: 10..50, span: Some(span()) });
+    let (mend, mut row) = (FragmentRange { extents: Vec::new(), fragments: runs() }, inode_row());
+    for record in [
+        WalRecord::Keep(keep.into()),
+        WalRecord::Unkeep(Era(1)..Era(2)),
+        WalRecord::Mend(mend),
+        WalRecord::Eras(eras),
+    ] {
+        listing.value::<format::LoggedRecord>(
+            "history",
+            &LoggedRecord { serial: 1, inode: INODE, record, bulk: Vec::new() },
+        );
+    }
+    row.replica.history.kept.push(Kept { version: version(2), eras: Era(1)..Era(3), layer: 4 });
+    row.replica.history.layers_made = 5;
+    listing.value::<format::InodeRow>("inode with history", &row);
+    let item = row::kept_item(INODE, 1, &Key("key".into()));
+    for key in [item, row::kept_span(INODE, 1, 4), row::kept_version(Era(2), INODE), row::eras()] {
+        listing.bytes("key", &key);
+    }
+}
+
 fn list_superblocks_and_checksums(listing: &mut Listing) {
     let generation = |number| Generation { rebuilds: 1, boot: BootId(2), number, ended_at: Some(6) };
     for loss in [Loss::Empty, Loss::Old, Loss::Damaged, Loss::Diverged, Loss::Rejected] {
@@ -305,6 +335,7 @@ fn no_encoding_changes_without_a_new_version_of_the_format() {
     list_wal_records(&mut listing);
     list_rows(&mut listing);
     list_superblocks_and_checksums(&mut listing);
+    list_kept_versions(&mut listing);
     let path = format!("{}/tests/encodings/{FORMAT}.txt", env!("CARGO_MANIFEST_DIR"));
     let Ok(recorded) = std::fs::read_to_string(&path) else {
         std::fs::write(&path, &listing.0).unwrap();

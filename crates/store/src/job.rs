@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use crate::checkpoint::Checkpoint;
+use crate::drives::DriveWork;
 use crate::error::Result;
 use crate::extent_store::Pack;
 use crate::kept_copies::{Copying, Look};
-use crate::memtable::Memtable;
 use crate::prefetch::Prefetch;
 use crate::reclaim::Punch;
 use crate::scrub::Step;
+use crate::segments::SegmentCheck;
 use crate::storage::Storage;
 use crate::superblock::NumberedSuperblock;
 use crate::verify;
@@ -17,7 +18,7 @@ use crate::wal_batch::WalBatch;
 
 /// Blocking work for a store. Several jobs may run at once and finish in any order.
 ///
-/// At most one WAL batch, two writes of bulk fragments, two prefetches and nine background jobs are out at a time. The caller must
+/// At most one WAL batch, two writes of bulk fragments, two prefetches and ten background jobs are out at a time, and with drives three more and one for each. The caller must
 /// not let a background job hold up an [urgent](Self::is_urgent) one.
 pub struct Job {
     storage: Arc<Storage>,
@@ -34,16 +35,20 @@ pub(crate) enum StoreWork {
     WalBatch(WalBatch),
     Pack(Pack),
     Checkpoint(Box<Checkpoint>),
-    /// Compacts the index. It also drops the last checkpoint's memtable, which takes milliseconds.
-    Compact(Option<Arc<Memtable>>),
+    /// Compacts the index. It also drops the last checkpoint, which takes milliseconds.
+    Compact(Option<Box<Checkpoint>>),
+    /// Only drops one, while an earlier compaction goes on.
+    Drop(Option<Box<Checkpoint>>),
     Prefetch(Prefetch),
     Punch(Punch),
     Scrub(Step),
     Repack(Step),
     Verify(verify::Step),
+    CheckSegments(SegmentCheck),
     Superblock(Box<NumberedSuperblock>),
     Copy(Copying),
     Look(Box<Look>),
+    Drives(DriveWork),
 }
 
 impl Done {
@@ -84,7 +89,7 @@ impl Done {
 impl StoreWork {
     /// Whether it may run while the store is being copied.
     pub(crate) fn is_read(&self) -> bool {
-        matches!(self, Self::Prefetch(_))
+        matches!(self, Self::Prefetch(_) | Self::Drives(_))
     }
 
     fn run(&mut self, storage: &Storage) -> Result<()> {
@@ -92,18 +97,24 @@ impl StoreWork {
             Self::WalBatch(batch) => Ok(batch.write(storage)?),
             Self::Pack(pack) => Ok(pack.write(storage)?),
             Self::Checkpoint(checkpoint) => checkpoint.run(storage),
-            Self::Compact(memtable) => {
-                *memtable = None;
+            Self::Compact(finished) => {
+                *finished = None;
                 storage.compact()
+            }
+            Self::Drop(finished) => {
+                *finished = None;
+                Ok(())
             }
             Self::Prefetch(prefetch) => prefetch.run(storage),
             Self::Punch(punch) => Ok(punch.run(storage.disk())?),
             Self::Scrub(step) | Self::Repack(step) => step.run(storage),
             Self::Verify(step) => step.run(storage),
+            Self::CheckSegments(check) => check.run(storage),
             Self::Superblock(superblock) => {
                 storage.test_reads();
                 superblock.write(storage.disk(), storage.seed())
             }
+            Self::Drives(work) => work.run(storage),
             Self::Copy(copying) => {
                 copying.run(storage.disk());
                 Ok(())

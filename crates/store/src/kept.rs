@@ -22,8 +22,8 @@ use sixfold_protocol::snapshot::Eras;
 use sixfold_protocol::{InodeId, Version};
 
 pub(crate) use self::held::held_alone;
-pub(crate) use self::read::{Base, check_row, find_metadata, listed};
-pub(crate) use self::write::Mover;
+pub(crate) use self::read::{Base, all_spans_from, check_row, find_metadata, listed, span_at, span_in};
+pub(crate) use self::write::{Mover, span_row};
 use crate::memtable::Delta;
 use crate::record::fragment_range_spans;
 use crate::span::Span;

@@ -23,16 +23,29 @@ pub struct Options {
     pub age: Duration,
     /// A checkpoint removes at most this many spans of deleted data and items of deleted inodes, and leaves the rest to the next.
     pub deleted_rows: usize,
+    /// So many checkpoints save a new tombstone without giving it a row, since it will probably be erased by then.
+    pub young_checkpoints: u64,
     /// A run of this many fragments is bulk: it goes straight to the extent store, not through the WAL.
     pub bulk_fragments: u64,
     /// About this many replicas are kept in memory; more if the index lacks their changes.
     pub cached_replicas: usize,
+    /// So many ranges of used inode numbers are kept, which should be twice the clients that make files at one time. With
+    /// none, even a new inode is looked for in the index.
+    pub number_ranges: usize,
     /// Room kept for recoveries, deletions and checkpoints; at most an eighth of the disk.
     pub reserve_bytes: u64,
     /// How fast the scrub reads.
     pub scrub_bytes_per_second: u64,
     /// The pause between two passes of the scrub.
     pub scrub_rest: Duration,
+    /// How long fragments rest on flash before they move to a drive, unless the flash is filling.
+    pub move_after: Duration,
+    /// Fewer neighbouring stripes than this stay on flash while it has room.
+    pub moved_stripes_min: u64,
+    /// About this much is written to one drive at a time.
+    pub piece_bytes: u64,
+    /// How long a drive may be missing or hang before what it held is rebuilt.
+    pub drive_patience: Duration,
     /// How long the server keeps a copy in quarantine, unless it runs out of room.
     pub quarantine: Duration,
     /// Replays a WAL of format 7, in which a user can have forged batches. Otherwise such a store is refused.
@@ -52,11 +65,17 @@ impl Default for Options {
             idle: Duration::from_secs(2),
             age: Duration::from_secs(30),
             deleted_rows: 100_000,
+            young_checkpoints: 8,
             bulk_fragments: 32,
             cached_replicas: 131_072,
+            number_ranges: 4096,
             reserve_bytes: 1 << 30,
             scrub_bytes_per_second: 16 << 20,
             scrub_rest: Duration::from_secs(600),
+            move_after: Duration::from_secs(30),
+            moved_stripes_min: 64,
+            piece_bytes: 8 << 20,
+            drive_patience: Duration::from_secs(600),
             quarantine: Duration::from_hours(24),
             replay_old_wal: false,
             is_backup: false,
@@ -100,11 +119,17 @@ impl Options {
             idle: Duration::from_millis(500),
             age: Duration::from_secs(2),
             deleted_rows: 3,
+            young_checkpoints: 2,
             bulk_fragments: 4,
             cached_replicas: 4,
+            number_ranges: 0,
             reserve_bytes: 1 << 20,
             scrub_bytes_per_second: 256 << 10,
             scrub_rest: Duration::from_secs(5),
+            move_after: Duration::from_millis(300),
+            moved_stripes_min: 1,
+            piece_bytes: 8 << 10,
+            drive_patience: Duration::from_secs(5),
             quarantine: Duration::from_secs(20),
             replay_old_wal: false,
             is_backup: false,

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::replace;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use indexmap::IndexMap;
@@ -14,7 +15,6 @@ use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{BUCKETS, bucket_of};
 
-use crate::Aside;
 use crate::checkpoint::{Hole, Mark};
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
@@ -24,6 +24,8 @@ use crate::prefetch::{Prefetch, Prefetcher};
 use crate::state::{InodeRow, Rows, State};
 use crate::storage::Storage;
 use crate::tombstones::{QueueChange, TombstoneBatch, TombstoneQueue};
+use crate::used_numbers::UsedNumbers;
+use crate::{Aside, Options};
 
 /// For each inode that comes into the cache, this many are considered for eviction.
 const EVICTION_STEP: usize = 8;
@@ -38,6 +40,7 @@ pub(crate) struct Replicas {
     storage: Arc<Storage>,
     cache: IndexMap<InodeId, Cached, KeyedHasher>,
     capacity: usize,
+    used_numbers: UsedNumbers,
     /// Where in the cache the last inode was found. One request looks at its inode a dozen times.
     latest: usize,
     /// The hand of the clock: the next place in the cache to be considered for eviction.
@@ -126,6 +129,8 @@ pub(crate) struct Cached {
     last_commit: u64,
     /// The rows that the index has, once the last checkpoint that began has finished.
     rows: Rows,
+    /// Those that the next checkpoint is to give it.
+    next_rows: Rows,
     /// What the state adds to its bucket's digest, and to the counts.
     digest: u64,
     counts: Counts,
@@ -192,12 +197,13 @@ impl InventoryRows {
 pub(crate) struct Changed {
     pub state: Arc<State>,
     pub old_rows: Rows,
+    pub rows: Rows,
     pub bucket_digest: u64,
 }
 
 impl Replicas {
     /// Reads the digests of an index whose last checkpoint left `mark`.
-    pub(crate) fn open(storage: Arc<Storage>, mark: &Mark, capacity: usize) -> Result<Self> {
+    pub(crate) fn open(storage: Arc<Storage>, mark: &Mark, options: &Options) -> Result<Self> {
         let mut digests = vec![0; BUCKETS];
         for row in storage.values::<(u16, u64)>(row::all(row::Kind::Digest)) {
             let (bucket, digest) = row?;
@@ -208,11 +214,12 @@ impl Replicas {
             let id = id?;
             asides.extend(Cached::read(&storage, id, false)?.state.aside().map(|aside| (id, aside)));
         }
-        Ok(Self {
+        let mut replicas = Self {
+            used_numbers: UsedNumbers::open(&storage, mark.used_numbers.as_deref(), options.number_ranges)?,
             storage,
             asides,
             cache: IndexMap::default(),
-            capacity,
+            capacity: options.cached_replicas,
             latest: 0,
             hand: 0,
             begun: 0,
@@ -222,11 +229,18 @@ impl Replicas {
             digests,
             audits: BTreeMap::new(),
             unsettled_changes: BTreeMap::new(),
-            tombstones: TombstoneQueue::new(mark.queued_tombstones.clone()),
+            tombstones: TombstoneQueue::new(mark.queued_tombstones.clone(), options),
             counts: mark.counts,
             commits: 0,
             last_evicted_commit: 0,
-        })
+        };
+        for row in &mark.young_tombstones {
+            let mut cached = Cached::of(row.inode, state_in(row.clone(), row.inode)?);
+            (cached.rows.tombstone, cached.next_rows.tombstone) = (false, false);
+            replicas.tombstones.keep_young(row.inode, cached.state.clone(), 0);
+            replicas.cache.insert(row.inode, cached);
+        }
+        Ok(replicas)
     }
 
     pub(crate) fn get(&mut self, inode: InodeId) -> Result<&State> {
@@ -234,7 +248,11 @@ impl Replicas {
     }
 
     pub(crate) fn is_in_memory(&self, inode: InodeId) -> bool {
-        self.cache.contains_key(&inode)
+        self.cache.contains_key(&inode) || !self.used_numbers.may_have(inode)
+    }
+
+    pub(crate) fn used_numbers(&self) -> Vec<Range<u64>> {
+        self.used_numbers.to_save()
     }
 
     pub(crate) fn poll_prefetch(&self, prefetcher: &mut Prefetcher) -> Option<Prefetch> {
@@ -261,10 +279,11 @@ impl Replicas {
         let state = Arc::make_mut(&mut cached.state);
         let (was_unsettled, committed) = (state.is_unsettled(), state.replica().replica_state.committed);
         change(state);
+        cached.next_rows = state.rows();
         let aside = state.aside();
         let is_commit = state.replica().replica_state.committed != committed;
         let (digest, counts, is_unsettled) =
-            (state.digest(inode), Counts::of(inode, state), state.is_unsettled());
+            (state.digest(inode), Counts::of(inode, state), cached.next_rows.unsettled);
         let (old_digest, old_counts) =
             (replace(&mut cached.digest, digest), replace(&mut cached.counts, counts));
         if is_commit {
@@ -276,6 +295,9 @@ impl Replicas {
             audit.digest ^= old_digest ^ digest;
         }
         self.counts.replace(old_counts, counts);
+        if counts.inodes > old_counts.inodes {
+            self.used_numbers.add(inode);
+        }
         match aside {
             Some(aside) => self.asides.insert(inode, aside),
             None => self.asides.remove(&inode),
@@ -283,8 +305,11 @@ impl Replicas {
         if was_unsettled || is_unsettled {
             self.unsettled_changes.insert(inode, is_unsettled);
         }
-        if counts.tombstones > old_counts.tombstones {
-            self.tombstones.push(inode);
+        if old_counts.tombstones > 0 {
+            self.tombstones.handle_change(inode, counts.tombstones > 0);
+        } else if counts.tombstones > 0 {
+            let cached = &mut self.cache[self.latest];
+            cached.next_rows.tombstone = !self.tombstones.push(inode, &cached.state, self.begun);
         }
         Ok(())
     }
@@ -296,11 +321,15 @@ impl Replicas {
         holes: &[Hole],
         memtables: &mut Memtables,
     ) -> Result<()> {
-        inodes.iter().try_for_each(|&inode| self.update(inode, |_| memtables.carry_inode(inode)))?;
-        holes
-            .iter()
-            .cloned()
-            .try_for_each(|(inode, stripes)| self.update(inode, |_| memtables.carry_hole(inode, stripes)))
+        for &inode in inodes {
+            self.load(inode)?.due = self.begun + 1;
+            memtables.carry_inode(inode);
+        }
+        for (inode, stripes) in holes.iter().cloned() {
+            self.load(inode)?.due = self.begun + 1;
+            memtables.carry_hole(inode, stripes);
+        }
+        Ok(())
     }
 
     pub(crate) fn poll_unsettled(&mut self) -> Option<(InodeId, bool)> {
@@ -333,6 +362,20 @@ impl Replicas {
 
     pub(crate) fn tombstones(&self) -> &TombstoneQueue {
         &self.tombstones
+    }
+
+    pub(crate) fn oldest_tombstones(&self, count: usize) -> Deferred<TombstoneBatch> {
+        self.tombstones.oldest(self.storage.clone(), count, self.finished)
+    }
+
+    /// Has the checkpoint that is about to begin give rows to the tombstones that are young no more.
+    pub(crate) fn age_tombstones(&mut self, memtables: &mut Memtables) {
+        for inode in self.tombstones.outgrown(self.begun) {
+            self.tombstones.handle_change(inode, true);
+            let cached = &mut self.cache[&inode];
+            (cached.due, cached.next_rows.tombstone) = (self.begun + 1, true);
+            memtables.edit(inode, 0, |_, _| 0);
+        }
     }
 
     pub(crate) fn requeue_tombstones(&mut self, batch: TombstoneBatch) {
@@ -427,15 +470,17 @@ impl Replicas {
         inodes: impl Iterator<Item = InodeId>,
     ) -> (Vec<Changed>, QueueChange) {
         self.begun += 1;
-        let changed = inodes.map(|inode| {
-            self.being_written.push(inode);
-            let bucket = bucket_of(inode);
-            let cached = self.cache.get_mut(&inode).expect("a changed inode stays in memory");
-            let old_rows = replace(&mut cached.rows, cached.state.rows());
+        // Each search is a miss of the processor's cache, and in a short loop of their own those overlap.
+        self.being_written.extend(inodes);
+        let find = |inode| self.cache.get_index_of(inode).expect("a changed inode stays in memory");
+        let places = Vec::from_iter(self.being_written.iter().map(find));
+        let changed = places.into_iter().zip(&self.being_written).map(|(place, &inode)| {
+            let cached = &mut self.cache[place];
             Changed {
                 state: cached.state.clone(),
-                old_rows,
-                bucket_digest: self.digests[usize::from(bucket)],
+                old_rows: replace(&mut cached.rows, cached.next_rows),
+                rows: cached.next_rows,
+                bucket_digest: self.digests[usize::from(bucket_of(inode))],
             }
         });
         (changed.collect(), self.tombstones.begin_checkpoint())
@@ -461,6 +506,9 @@ impl Replicas {
         if self.cache.get_index(self.latest).is_none_or(|(latest, _)| *latest != inode) {
             self.latest = match self.cache.get_index_of(&inode) {
                 Some(place) => place,
+                None if !self.used_numbers.may_have(inode) => {
+                    self.admit(inode, Cached::of(inode, State::absent(inode)))
+                }
                 None => self.admit(inode, Cached::read(&self.storage, inode, self.counts.tombstones > 0)?),
             };
         }
@@ -481,8 +529,9 @@ impl Replicas {
         let has_room = self.cache.len() < self.capacity;
         for _ in 0..EVICTION_STEP.min(self.cache.len()) {
             let place = if self.hand < self.cache.len() { self.hand } else { 0 };
-            let Cached { due, rows, used, last_commit, .. } = &mut self.cache[place];
-            let needed = *due > self.finished || rows.bulk;
+            let Cached { due, rows, used, last_commit, counts, .. } = &mut self.cache[place];
+            let is_young_tombstone = counts.tombstones > 0 && !rows.tombstone;
+            let needed = *due > self.finished || rows.bulk || is_young_tombstone;
             let worth_room = has_room && (rows.inode || rows.tombstone);
             if !(std::mem::take(used) || needed || worth_room) {
                 self.last_evicted_commit = self.last_evicted_commit.max(*last_commit);
@@ -500,9 +549,21 @@ impl Cached {
         if row.is_none() && has_tombstones {
             row = storage.get::<format::InodeRow>(&row::tombstone(inode))?;
         }
-        let state = row.map_or_else(|| Ok(State::absent(inode)), |row| state_in(row, inode))?;
+        Ok(Self::of(inode, row.map_or_else(|| Ok(State::absent(inode)), |row| state_in(row, inode))?))
+    }
+
+    fn of(inode: InodeId, state: State) -> Self {
         let (rows, digest, counts) = (state.rows(), state.digest(inode), Counts::of(inode, &state));
-        Ok(Self { state: Arc::new(state), due: 0, last_commit: 0, rows, digest, counts, used: true })
+        Self {
+            state: Arc::new(state),
+            due: 0,
+            last_commit: 0,
+            rows,
+            next_rows: rows,
+            digest,
+            counts,
+            used: true,
+        }
     }
 }
 

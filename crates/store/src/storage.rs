@@ -14,6 +14,7 @@ use sixfold_format::Form;
 use sixfold_protocol::InodeId;
 
 use crate::disk::{BLOCK, Batch, Blocks, Disk, FileName, Index};
+use crate::drives::Routes;
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
 use crate::span::Span;
@@ -32,6 +33,7 @@ pub(crate) struct Storage {
     // Before `disk`, so that it is closed before the folder is unlocked.
     index: Box<dyn Index>,
     disk: Arc<dyn Disk>,
+    routes: Routes,
     seed: u64,
     commits: RwLock<()>,
     bad_fragments: Mutex<BadFragments>,
@@ -47,10 +49,11 @@ struct BadFragments {
 
 impl Storage {
     pub(crate) fn open(disk: Arc<dyn Disk>, seed: u64) -> Result<Self> {
-        let (commits, bad_fragments, is_read_test_due, reads_fail) = Default::default();
+        let (routes, commits, bad_fragments, is_read_test_due, reads_fail) = Default::default();
         Ok(Self {
             index: disk.open_index()?,
             disk,
+            routes,
             seed,
             commits,
             bad_fragments,
@@ -61,6 +64,10 @@ impl Storage {
 
     pub(crate) fn disk(&self) -> &dyn Disk {
         &*self.disk
+    }
+
+    pub(crate) fn routes(&self) -> &Routes {
+        &self.routes
     }
 
     /// Stands for the volume and the server in every checksum, so that no other store's bytes pass.

@@ -67,8 +67,7 @@ impl Step {
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
         let Some(cursor) = self.cursor.clone() else { return Ok(()) };
         let (mut bytes, mut next) = (0, None);
-        let kinds = [row::Kind::Span, row::Kind::KeptSpan].map(row::all);
-        for row in kinds.into_iter().flat_map(|keys| storage.scan(keys.start.max(cursor.clone())..keys.end)) {
+        for row in kept::all_spans_from(&cursor).into_iter().flat_map(|keys| storage.scan(keys)) {
             let (key, value) = row?;
             if bytes >= STEP_BYTES {
                 next = Some(key.to_vec());

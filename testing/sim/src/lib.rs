@@ -99,6 +99,8 @@ pub enum Runs {
     Upgrades,
     /// Only one in which two sets live through many healed mishaps in turn, which no seed draws.
     Lives,
+    /// Only one in which the servers have drives, which fail too. No seed draws it.
+    Drives,
     /// Only one in which snapshots are taken, read and deleted among any plan's faults, which no seed draws.
     Snapshots,
 }
@@ -124,6 +126,7 @@ pub fn simulate(seed: u64, runs: Runs, detail: Detail) -> Report {
         Runs::Limps => run::run_limps,
         Runs::Upgrades => run::run_upgrade,
         Runs::Lives => run::run_long_life,
+        Runs::Drives => run::run_drives,
         Runs::Snapshots => run::run_snapshots,
     };
     catch_unwind(|| run(seed, detail)).unwrap_or_else(|panic| {

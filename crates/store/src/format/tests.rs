@@ -25,12 +25,12 @@ use super::row::{self, Kind};
 use crate::checkpoint::Mark;
 use crate::kept::{Keep, Kept, LayerSpan};
 use crate::record::LoggedRecord;
-use crate::segments::{DriveId, SegmentRow};
+use crate::segments::SegmentRow;
 use crate::span::{Place, Span};
 use crate::state::{InodeRow, State};
 use crate::superblock::{Notes, NumberedSuperblock};
 use crate::wal_batch::Start;
-use crate::{Aside, Counts, FORMAT, Identity, Patch, Replica, WalRecord, extent_store, format};
+use crate::{Aside, Counts, DriveId, FORMAT, Identity, Patch, Replica, WalRecord, extent_store, format};
 
 const INODE: InodeId = InodeId(0x1234_5678);
 
@@ -207,8 +207,14 @@ fn list_rows(listing: &mut Listing) {
         number: 22,
         level: Level(25),
         wal_firsts: [23, 24],
+        ..Mark::default()
     };
     listing.value::<format::Mark>("mark", &mark);
+    listing.value::<format::Mark>("mark with drives", &Mark { next_drive_segment: 1, ..Mark::default() });
+    let used_numbers = Some(vec![1..2, 3..4]);
+    listing.value::<format::Mark>("mark with numbers", &Mark { used_numbers, ..Mark::default() });
+    let young_tombstones = vec![inode_row()];
+    listing.value::<format::Mark>("mark with tombstones", &Mark { young_tombstones, ..Mark::default() });
     listing.value::<format::InodeRow>("inode", &inode_row());
     listing.value::<format::InodeRow>("aside", &InodeRow { aside: Some(aside()), ..inode_row() });
     listing.value::<format::SegmentRow>(

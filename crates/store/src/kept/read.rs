@@ -140,6 +140,25 @@ pub(crate) fn listed(
     Deferred::new(true, move || storage.values::<format::Keep>(keys).take(limit).collect())
 }
 
+/// The keys of the spans in heads and in layers, from `cursor` on.
+pub(crate) fn all_spans_from(cursor: &[u8]) -> [Range<Vec<u8>>; 2] {
+    let from = |keys: Range<Vec<u8>>| cursor.to_vec().clamp(keys.start, keys.end.clone())..keys.end;
+    [row::Kind::Span, row::Kind::KeptSpan].map(row::all).map(from)
+}
+
+/// What such a row says.
+pub(crate) fn span_in(storage: &Storage, key: &[u8], value: &[u8]) -> Result<Span> {
+    match row::kept_span_owner(key) {
+        Some(_) => storage.decode::<format::LayerSpan>(value).map(Span::from),
+        None => storage.decode::<format::Span>(value),
+    }
+}
+
+/// The same for a row that may not exist.
+pub(crate) fn span_at(storage: &Storage, key: &[u8]) -> Result<Option<Span>> {
+    storage.get_bytes(key)?.map(|value| span_in(storage, key, &value)).transpose()
+}
+
 /// If a row is a layer's span, reads its fragments, so that bad ones are reported. Returns how many bytes those take.
 pub(crate) fn check_row(storage: &Storage, key: &[u8], value: &[u8]) -> Result<Option<u64>> {
     let Some(inode) = row::kept_span_owner(key) else { return Ok(None) };

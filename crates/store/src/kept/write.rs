@@ -232,6 +232,17 @@ impl Mover<'_, '_> {
     }
 }
 
+/// The value for a span's key, which is in a head or in a layer.
+pub(crate) fn span_row(key: &[u8], span: &Span) -> Bytes {
+    match row::kept_span_owner(key) {
+        Some(_) => format::LayerSpan::to_bytes(&LayerSpan {
+            stripes: span.stripes.clone(),
+            span: Some(span.clone()),
+        }),
+        None => format::Span::to_bytes(span),
+    }
+}
+
 impl From<LayerSpan> for Span {
     fn from(LayerSpan { stripes, span }: LayerSpan) -> Self {
         span.unwrap_or(Self::hole(stripes))

@@ -6,9 +6,10 @@ use std::time::Duration;
 use sixfold_disk::{DriveFault, MemoryBay, MemoryDisk, MemoryDrive};
 use sixfold_protocol::drive::DriveState;
 use sixfold_protocol::entry::{Change, Extent, FragmentRange};
-use sixfold_protocol::metadata::Metadata;
-use sixfold_protocol::{FRAGMENT, InodeId, Instant, ServerId};
-use sixfold_store::{FolderBay, FolderDisk, Identity, Options, Patch, Standing, Store, WalRecord};
+use sixfold_protocol::id::Era;
+use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::{FRAGMENT, InodeId, Instant, STRIPE, ServerId};
+use sixfold_store::{At, FolderBay, FolderDisk, Identity, Options, Patch, Standing, Store, WalRecord};
 
 use crate::support::*;
 
@@ -26,7 +27,7 @@ struct Rig {
 fn write_file(store: &mut Store, inode: InodeId, stripes: Range<u64>) {
     let seq = committed(store, inode).seq + 1;
     let runs = [(stripes.start, fragments(stripes.clone(), 0))].into_iter().collect();
-    let metadata = Metadata { stripes: stripes.end, ..alive() };
+    let metadata = Metadata { stripes: stripes.end, length: stripes.end * STRIPE as u64, ..alive() };
     store.log(inode, WalRecord::Learn(entry(seq, Change { metadata, runs, ..Change::default() }))).unwrap();
 }
 
@@ -98,7 +99,10 @@ impl Rig {
                 let fragments = [(stripes.start, fragments(stripes, 0))].into_iter().collect();
                 let patch =
                     Patch { fragment_range: FragmentRange { extents, fragments }, ..Patch::default() };
-                self.store.log(inode, WalRecord::Patch(patch)).unwrap();
+                let is_kept = self.store.replica(inode).unwrap().is_deleted();
+                let record =
+                    if is_kept { WalRecord::Mend(patch.fragment_range) } else { WalRecord::Patch(patch) };
+                self.store.log(inode, record).unwrap();
             }
             self.store.handle_repaired();
         }
@@ -171,6 +175,29 @@ fn a_lost_drive_costs_just_what_it_held_and_is_no_loss_of_data() {
         assert!(!rig.store.may_lack_fragments() && rig.store.superblock().loss.is_none());
         assert_eq!((rig.on_flash(), rig.store.drives().len()), (0, 4));
         rig.assert_whole();
+    }
+}
+
+#[test]
+fn a_kept_version_is_moved_from_a_drive_that_is_drained_and_rebuilt_for_one_that_is_lost() {
+    for is_lost in [false, true] {
+        let mut rig = Rig::filled(3);
+        let mut metadata = Metadata { life: Life::Gone, ..alive() };
+        metadata.tag.era = Era(1);
+        sync(&mut rig.store, FILE, WalRecord::Learn(entry(2, Change { metadata, ..Change::default() })));
+        rig.pass(60);
+        if is_lost {
+            rig.bays[0].swap(Some(MemoryDrive::new(IDENTITY, 9)));
+        } else {
+            rig.bays[0].set_draining(true);
+        }
+        assert_eq!(rig.rebuild() + rig.rebuild() > 0, is_lost);
+        if !is_lost {
+            rig.bays[0].swap(None);
+        }
+        assert!(!rig.store.may_lack_fragments());
+        let kept = rig.store.fragments(FILE, At::Frozen(version(1)), 0..STRIPES).unwrap().unwrap();
+        assert!(joined(&kept.load().unwrap()) == fragments(0..STRIPES, 0));
     }
 }
 

@@ -32,6 +32,9 @@ const FREED_WITHIN: Duration = Duration::from_secs(30);
 pub(crate) fn run_snapshots(seed: u64, detail: Detail) -> Report {
     let mut rng = Rng::with_seed(seed.rotate_left(20)).fork();
     let mut plan = if rng.one_in(8) { Plan::for_popular_names(&mut rng) } else { Plan::draw(&mut rng) };
+    if seed % 7 == 6 {
+        plan = Plan::for_drives(&mut rng);
+    }
     plan.sets = rng.usize(1..=2);
     plan.scenario = plan.sequel.take().filter(|_| rng.one_in(3)).unwrap_or(plan.scenario);
     // A thief with an administrator's or a server's credential may delete snapshots.

@@ -13,6 +13,7 @@ mod hand_overs;
 mod hard_waits;
 mod holes;
 mod hostile_writers;
+mod hot_files;
 mod inode_numbers;
 mod kept_copies;
 mod last_copies;

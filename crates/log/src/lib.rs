@@ -20,6 +20,7 @@ mod company;
 mod config;
 mod context;
 mod engine;
+mod errand;
 mod follow_ups;
 mod frozen;
 mod hard_wait;
@@ -46,8 +47,9 @@ mod stats;
 mod tasks;
 
 pub use admission::Admission;
-pub use client::Leader;
+pub use client::{Leader, Leftover};
 pub use config::{Config, Locking};
+pub use errand::Errand;
 pub use frozen::FrozenReader;
 pub use hard_wait::HardWait;
 pub use held_locks::HeldLocks;

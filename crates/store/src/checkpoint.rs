@@ -26,6 +26,7 @@ use crate::format::{
     self,
     row::{self, Kind},
 };
+use crate::kept::{self, Mover};
 use crate::ledger::LedgerChanges;
 use crate::lock_keys;
 use crate::lookup::Lookups;
@@ -191,6 +192,12 @@ impl Checkpoint {
         };
         for ((inode, delta), changed) in self.memtable.deltas().zip(&self.changed) {
             writes.add_inode(inode, changed);
+            let layers = changed.state.layers();
+            if !(layers.is_empty() && delta.stages().is_empty()) {
+                lock_keys::update_in_stages(storage, inode, delta, &mut writes.batch)?;
+                Mover { writes: &mut writes, inode }.run(delta, &layers)?;
+                continue;
+            }
             writes.add_items(inode, delta)?;
             lock_keys::update(storage, inode, delta, &mut writes.batch)?;
             writes.add_spans(inode, delta)?;
@@ -252,9 +259,9 @@ pub(crate) fn span_rows(inode: InodeId, span: &Span) -> impl Iterator<Item = (Ve
 }
 
 /// What a checkpoint is about to write.
-struct Writes<'a> {
-    storage: &'a Storage,
-    batch: Batch,
+pub(crate) struct Writes<'a> {
+    pub storage: &'a Storage,
+    pub batch: Batch,
     pack: Pack,
     dead: Dead,
     segments: SegmentChanges,
@@ -342,27 +349,27 @@ impl Writes<'_> {
     fn add_moved(&mut self, Moved { key, old, new }: &Moved) -> Result<()> {
         let is_unchanged = !self.batch.contains_key(&key[..])
             && unless_planted!(
-                self.storage.get::<format::Span>(key)?.as_ref() == Some(old),
+                kept::span_at(self.storage, key)?.as_ref() == Some(old),
                 "move-rows-that-have-changed",
                 true
             );
         self.segments.add(new);
         if is_unchanged {
-            self.set::<format::Span>(key.to_vec(), Some(new));
+            self.batch.insert(key.to_vec(), Some(kept::span_row(key, new)));
         }
         if is_unchanged { old } else { new }.addresses().into_iter().for_each(|unused| self.free(unused));
         Ok(())
     }
 
     /// Counts a span that is new to the index, and returns it as its row is to have it.
-    fn place(&mut self, inode: InodeId, span: Span) -> Span {
+    pub(crate) fn place(&mut self, inode: InodeId, span: Span) -> Span {
         let span = self.pack.add(inode, span);
         self.segments.add(&span);
         span
     }
 
     /// Counts addresses that no row will refer to any more.
-    fn free(&mut self, addresses: Range<u64>) {
+    pub(crate) fn free(&mut self, addresses: Range<u64>) {
         self.segments.remove(addresses.clone());
         self.dead.insert(addresses);
     }

@@ -103,6 +103,8 @@ pub enum Runs {
     Lives,
     /// Only one in which the servers have drives, which fail too. No seed draws it.
     Drives,
+    /// Only one in which snapshots are taken, read and deleted among any plan's faults, which no seed draws.
+    Snapshots,
 }
 
 /// What came of many seeds.
@@ -128,6 +130,7 @@ pub fn simulate(seed: u64, runs: Runs, detail: Detail) -> Report {
         Runs::Upgrades => run::run_upgrade,
         Runs::Lives => run::run_long_life,
         Runs::Drives => run::run_drives,
+        Runs::Snapshots => run::run_snapshots,
     };
     catch_unwind(|| run(seed, detail)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

@@ -160,6 +160,7 @@ impl Request {
                 Op::ReserveNumbers(_)
                     | Op::KeepReplies(_)
                     | Op::FindReply(_)
+                    | Op::ReadCatalog(_)
                     | Op::KeepTokens(_)
                     | Op::FindToken(_)
             )

@@ -18,7 +18,8 @@ use sixfold_protocol::{FRAGMENT, InodeId, Instant};
 use crate::disk::{BLOCK, Bay, Cache, DriveId, Label};
 use crate::error::Result;
 use crate::extent_store::{Pack, SEGMENT};
-use crate::format::{self, row};
+use crate::format::row;
+use crate::kept;
 use crate::reclaim::ReadGuard;
 use crate::span::Span;
 use crate::storage::Storage;
@@ -188,7 +189,7 @@ impl Mover {
 }
 
 fn all_spans() -> Keys {
-    [row::all(row::Kind::Span)].into()
+    kept::all_spans_from(&[]).into()
 }
 
 impl Piece {
@@ -210,7 +211,7 @@ impl Search {
                     self.resting.keys.push_front(key.to_vec()..keys.end);
                     return Ok(());
                 }
-                let (inode, span) = (row::span_owner(&key), storage.decode::<format::Span>(&value)?);
+                let (inode, span) = (row::inode_in_bucket(&key), kept::span_in(storage, &key, &value)?);
                 let Some(stored) = span.addresses().filter(|stored| !self.claimed.overlaps(stored)) else {
                     run.clear();
                     continue;
@@ -263,14 +264,14 @@ impl Move {
     /// The outer error is the index's, and the inner the drive's. A row with a bad fragment stays where it is.
     pub(super) fn run(&mut self, storage: &Storage, bay: &dyn Bay, drive: Label) -> Result<io::Result<()>> {
         let mut pack = Pack::at(self.address);
-        let owner = |(key, _): &(Bytes, Span)| row::span_owner(key).unwrap_or(InodeId::END);
+        let owner = |(key, _): &(Bytes, Span)| row::inode_in_bucket(key).unwrap_or(InodeId::END);
         for rows in
             self.piece.rows.chunk_by(|a, b| owner(a) == owner(b) && a.1.stripes.end <= b.1.stripes.start)
         {
             let (inode, mut current) = (owner(&rows[0]), Vec::new());
             // The blocks of a row that has changed since the search may have been punched out.
             for (key, span) in rows {
-                if storage.get::<format::Span>(key)?.as_ref() == Some(span) {
+                if kept::span_at(storage, key)?.as_ref() == Some(span) {
                     current.push((key.clone(), span.clone()));
                 }
             }

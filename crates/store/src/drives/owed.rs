@@ -11,7 +11,8 @@ use sixfold_protocol::{InodeId, Instant};
 use super::mover::SEARCHED_ROWS_MAX;
 use crate::error::Result;
 use crate::extent_store::SEGMENT;
-use crate::format::{self, row};
+use crate::format::row;
+use crate::kept;
 use crate::storage::Storage;
 
 /// Fewer than the store keeps reports of.
@@ -72,16 +73,18 @@ impl OwedSearch {
     pub(super) fn run(&mut self, storage: &Storage) -> Result<()> {
         let Some(cursor) = self.cursor.take() else { return Ok(()) };
         let mut owed = Vec::<(InodeId, Range<u64>)>::new();
-        for (count, row) in storage.scan(cursor..row::all(row::Kind::Span).end).enumerate() {
+        for (count, row) in
+            kept::all_spans_from(&cursor).into_iter().flat_map(|keys| storage.scan(keys)).enumerate()
+        {
             let (key, value) = row?;
             if count == SEARCHED_ROWS_MAX || owed.len() == REPORTS_MAX {
                 self.cursor = Some(key.to_vec());
                 break;
             }
-            let span = storage.decode::<format::Span>(&value)?;
+            let span = kept::span_in(storage, &key, &value)?;
             let is_lost =
                 span.addresses().is_some_and(|stored| self.lost.contains(&(stored.start / SEGMENT)));
-            let Some(inode) = row::span_owner(&key).filter(|_| is_lost) else { continue };
+            let Some(inode) = row::inode_in_bucket(&key).filter(|_| is_lost) else { continue };
             match owed.last_mut() {
                 Some((last, stripes)) if (*last, stripes.end) == (inode, span.stripes.start) => {
                     stripes.end = span.stripes.end

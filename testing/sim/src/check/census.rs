@@ -145,6 +145,9 @@ impl Census {
             let Inspected { replica_state, metadata, .. } = &copies[0];
             let in_sync = |copy: &Inspected| {
                 let ReplicaState { committed, last, partial, .. } = copy.replica_state;
+                // A recovery entry that follows a deletion goes with the tombstone, which a snapshot can put off.
+                let last =
+                    if copy.has_history && copy.metadata.life == Life::Gone { committed } else { last };
                 (committed, last, partial, &copy.metadata)
                     == (replica_state.committed, replica_state.committed, false, metadata)
             };
@@ -159,6 +162,7 @@ impl Census {
                 inode::Life::Alive(attrs) if attrs.links > 0 && is_plain && metadata.is_settled => {
                     _ = alive.insert(*inode, attrs)
                 }
+                inode::Life::Gone if copies.iter().all(|copy| copy.has_history) => {}
                 inode::Life::Unborn if state == InodeState::default() => {}
                 _ => return Err(format!("inode {inode} was never tidied: {state:?}")),
             }
@@ -208,6 +212,7 @@ mod tests {
                 voter: None,
                 metadata,
                 recovery_entry_metadata: None,
+                has_history: false,
                 referenced: false,
                 report_lag: Default::default(),
                 locks: vec![],

@@ -40,7 +40,7 @@ and none in 2,840 with holds taken before. That toy had no rivals, pages or fail
 - Nothing, if no other machine has used the file since its last change.
 - Two round trips, if one has and has closed it.
 - Otherwise two more commits and four rounds, and a thread on each other mount. If the truncation needs the exclusive lease, it takes that twice.
-- Rivals go one at a time. A model had 20 mounts on overloaded cores rewrite one file, and the median `open` rose from 0.23 s to about 1 s. [Those that empty the file now share a turn](../bugs/mount/rival-truncations-queue.md).
+- Rivals go one at a time. A model had 20 mounts on overloaded cores rewrite one file, and the median `open` rose from 0.23 s to about 1 s. That is `rival-truncations-queue`.
 - Calls that need the inode's lock, such as `fsync`, wait behind a hold and cannot be killed meanwhile.
 
 ## What is left

@@ -184,11 +184,9 @@ impl Request {
             object.check_admitted(self.is_early)?;
         }
         // A change that waits here keeps its mount from serving pages, which a cut may need. So the refusal comes first.
-        let next_phase = check_pass(object, &mut self.op, self.pass)?;
+        let next_phase = check_pass(object, &self.op, self.pass)?;
         wait_for_pages(object, &self.op, &mut self.held_up_at, self.may_pause)?;
-        if let Some(shared) = wait_for_refill(object, &self.op, &mut self.held_up_at)? {
-            return Ok(shared.0.into());
-        }
+        wait_for_refill(object, &self.op, &mut self.held_up_at)?;
         let state = object.state();
         let must_wait_again = self.op == Op::Stat(Stat)
             && self.earlier.as_ref().is_some_and(|earlier| earlier.may_miscount(state));

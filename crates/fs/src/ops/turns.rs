@@ -60,8 +60,6 @@ pub enum Pass {
     Urgent,
     /// Every mount has reported that its cut in this turn is over.
     AfterCuts(TurnId),
-    /// A rival has emptied the file while this truncation waited to do the same. Only its checks and its times are left.
-    Shared,
 }
 
 impl Op {
@@ -82,13 +80,9 @@ impl Op {
 }
 
 /// Refuses a change that is out of turn. Gives the phase that must [begin](enter) if the change succeeds.
-pub(super) fn check_pass(inode: &Object<InodeState>, op: &mut Op, pass: Option<Pass>) -> Step<Option<Phase>> {
+pub(super) fn check_pass(inode: &Object<InodeState>, op: &Op, pass: Option<Pass>) -> Step<Option<Phase>> {
     let file = || inode.state().attrs().filter(|attrs| attrs.kind == Kind::File && op.meets_turns());
     let Some((pass, attrs)) = pass.and_then(|pass| Some((pass, file()?))) else { return Ok(None) };
-    if let (Pass::Shared, Op::SetAttrs(set)) = (pass, &mut *op) {
-        set.size = Some(attrs.size);
-        return Ok(None);
-    }
     let shrinks = op.new_size().is_some_and(|size| size < attrs.size);
     let company = if shrinks { inode.company() } else { None };
     let next = Some(if shrinks { Phase::Cutting } else { Phase::Quiet });
@@ -113,22 +107,14 @@ pub(super) fn enter(inode: &mut Object<InodeState>, phase: Phase) -> TurnId {
 }
 
 /// A turn would keep out the very write that an [`EmptyInTurn`] waits for, so that wait comes first. `since` keeps when it began.
-///
-/// All that have waited long enough are done as soon as the file is empty, however many they are. They get the rival's turn.
-pub(super) fn wait_for_refill(
-    inode: &Object<InodeState>,
-    op: &Op,
-    since: &mut Option<Instant>,
-) -> Step<Option<TurnId>> {
-    let (Op::BeginTurn(BeginTurn { empties: true, own }), Some(attrs)) = (op, inode.state().attrs()) else {
-        return Ok(None);
-    };
-    if inode.now() - *since.get_or_insert(inode.now()) >= REFILLS_WAIT_MAX {
-        Ok((attrs.size == 0 && attrs.turn.phase() != Phase::Holding).then_some(attrs.turn))
-    } else if is_being_refilled(&attrs, *own, inode.wall()) {
-        Err(behind(inode, attrs.turn))
-    } else {
-        Ok(None)
+pub(super) fn wait_for_refill(inode: &Object<InodeState>, op: &Op, since: &mut Option<Instant>) -> Step<()> {
+    let Op::BeginTurn(BeginTurn { empties: true, own }) = op else { return Ok(()) };
+    let waited = inode.now() - *since.get_or_insert(inode.now());
+    match inode.state().attrs() {
+        Some(attrs) if waited < REFILLS_WAIT_MAX && is_being_refilled(&attrs, *own, inode.wall()) => {
+            Err(behind(inode, attrs.turn))
+        }
+        _ => Ok(()),
     }
 }
 
@@ -137,7 +123,6 @@ fn behind(inode: &Object<InodeState>, turn: TurnId) -> Stop<crate::Error> {
 }
 
 /// Begins a turn, and gives its [id](TurnId). It waits in the leader's queue for the last to end, so rivals are served in order.
-/// An id in another phase than [`Phase::Holding`] allows [`Pass::Shared`].
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct BeginTurn {
     /// It is for an [`EmptyInTurn`], which has this `own`.

@@ -48,8 +48,6 @@ pub(crate) struct NodeCopy {
     pub(super) has_barrier: bool,
     /// How many [calls](super::locked_calls) have the inode's lock, and may be waiting for the leader.
     pub(super) locked_calls: u32,
-    /// When the last of them began or ended.
-    pub(super) locked_at: sixfold_protocol::Instant,
     /// How many open files have `O_RDWR`. With any, each page-in needs the exclusive lease.
     pub(super) mappers: u32,
     pub(super) cut_lease: CutLease,
@@ -112,7 +110,6 @@ impl NodeCopy {
             excess: None,
             has_barrier: false,
             locked_calls: 0,
-            locked_at: Default::default(),
             mappers: 0,
             cut_lease: CutLease::None,
             has_cut_page: false,

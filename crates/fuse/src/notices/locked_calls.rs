@@ -11,7 +11,6 @@ use fuser::INodeNo;
 use crate::mount::Mount;
 
 const SLOW_AFTER: Duration = Duration::from_millis(50);
-const STRANDED_AFTER: Duration = Duration::from_secs(1);
 
 /// Must live until its call is answered.
 pub(crate) struct LockedCall<'a> {
@@ -21,7 +20,7 @@ pub(crate) struct LockedCall<'a> {
 
 impl Drop for LockedCall<'_> {
     fn drop(&mut self) {
-        self.mount.count_locked_calls(self.node, -1);
+        self.mount.change_copy(self.node, |copy| copy.locked_calls = copy.locked_calls.saturating_sub(1));
     }
 }
 
@@ -35,23 +34,8 @@ impl Mount {
 
     /// For a call that may have the lock.
     pub(crate) fn count_locked_call(self: &Arc<Self>, node: INodeNo) -> LockedCall<'_> {
-        self.count_locked_calls(node, 1);
+        self.change_copy(node, |copy| copy.locked_calls += 1);
         LockedCall { mount: self, node }
-    }
-
-    fn count_locked_calls(self: &Arc<Self>, node: INodeNo, change: i32) {
-        let now = self.client.now();
-        self.change_copy(node, |copy| {
-            (copy.locked_calls, copy.locked_at) = (copy.locked_calls.saturating_add_signed(change), now)
-        });
-    }
-
-    /// Whether such a call has outlasted any change of its home, on a machine that misses a server. It may wait for as long as that lasts.
-    pub(super) fn has_stranded_call(&self, node: INodeNo) -> bool {
-        let now = self.client.now();
-        self.with_copy(node, |copy| copy.locked_calls > 0 && now - copy.locked_at >= STRANDED_AFTER)
-            == Some(true)
-            && !self.client.down(self.nodes.inode(node).set()).is_empty()
     }
 
     /// Runs beside a `GETATTR`, and never returns. If that is slow, it may be waiting for something that needs its caller's lock.

@@ -82,12 +82,7 @@ impl Mount {
             let ((report, held), (kept, dropped)) = (oneshot::channel(), oneshot::channel());
             self.client.spawn(self.clone().keep_turn(node, begin, report, dropped));
             let pass = match held.await {
-                Ok(Ok(turn)) if turn.phase() == Phase::Holding => Pass::Held(turn),
-                Ok(Ok(_)) => {
-                    // A later turn may have counted this call as its hold.
-                    self.until_copy(node, |copy| copy.turn.id.phase() != Phase::Holding).await;
-                    Pass::Shared
-                }
+                Ok(Ok(turn)) => Pass::Held(turn),
                 // Only this task has the hard wait, so its next try sits the outage out.
                 Ok(Err(error)) if HardWait::goes_on() => {
                     self.wait_out(self.nodes.inode(node), error).await.map(|()| Pass::Plain)?
@@ -142,9 +137,6 @@ impl Mount {
             Err(error) => return drop(report.send(Err(error.nothing_changed()))),
         };
         self.learn_turn(node, turn);
-        if turn.phase() != Phase::Holding {
-            return drop(report.send(Ok(turn)));
-        }
         let announce = async {
             _ = report.send(client.ask_mounts(inode, ASKS_FOR_HOLDS).await.map(|_| turn));
             loop {
@@ -184,9 +176,6 @@ impl Mount {
                 select(begun, pin!(client.sleep(4 * TURN_ABANDONED_AFTER))).await
             {
                 let own = *turn.insert(TurnId(begun.map_err(Error::nothing_changed)?));
-                if own.phase() != Phase::Holding {
-                    return opener.with_pass(Pass::Shared).set_attrs(inode, set).await;
-                }
                 client.ask_mounts(inode, ASKS_FOR_HOLDS).await?;
                 emptied = empty(Pass::Held(own)).await;
             }
@@ -254,14 +243,9 @@ impl Mount {
     /// The announcement is confirmed when this returns.
     pub(super) async fn heed_turn(self: &Arc<Self>, node: INodeNo, question: Flags) {
         self.note_sign_of_turn(node);
-        if question != ASKS_FOR_HOLDS {
-            return self.until_copy(node, NodeCopy::is_cut_over).await;
-        }
-        let ready = pin!(self.until_copy(node, NodeCopy::is_ready_for_turn));
-        if let Either::Right(_) = select(ready, pin!(self.wait_while(|| !self.has_stranded_call(node)))).await
-        {
-            self.change_copy(node, NodeCopy::give_hold_up);
-        }
+        let is_ready =
+            if question == ASKS_FOR_HOLDS { NodeCopy::is_ready_for_turn } else { NodeCopy::is_cut_over };
+        self.until_copy(node, is_ready).await;
     }
 
     /// Must come before an `open` is answered. The turn's announcement may have come before its reference.

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use sixfold_fs::inode::Attrs;
-use sixfold_fs::ops::{Allocate, BeginTurn, EmptyInTurn, Pass, Phase, SetAttrs, TurnId};
+use sixfold_fs::ops::{Allocate, BeginTurn, EmptyInTurn, Pass, Phase, SetAttrs};
 use sixfold_fs::{Client, Conflict, Error, HardWait};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
@@ -48,9 +48,8 @@ impl Mount {
                 _claim = self.claim(inode, &self.client.permissions(inode).await?, Flags::WRITES).await?;
             }
             let attrs = if let Some(offset) = changes.size {
-                let at = Position { inode, node, offset };
-                let (attrs, pass) = self.truncate(at, changes, handle, caller).await?;
-                turn = Some(if pass == Pass::Shared { TurnId::default() } else { attrs.turn });
+                let attrs = self.truncate(Position { inode, node, offset }, changes, handle, caller).await?;
+                turn = Some(attrs.turn);
                 attrs
             } else {
                 if changes.mtime.is_some() {
@@ -82,14 +81,14 @@ impl Mount {
         reply
     }
 
-    /// Takes a [turn](sixfold_fs::ops::TurnId) only if the leader asks for one. Also gives the pass that has served.
+    /// Takes a [turn](sixfold_fs::ops::TurnId) only if the leader asks for one.
     async fn truncate(
         self: &Arc<Self>,
         at @ Position { inode, node, offset: size }: Position,
         set: SetAttrs,
         handle: Option<FileHandle>,
         caller: Requester,
-    ) -> Result<(Attrs, Pass)> {
+    ) -> Result<Attrs> {
         self.follow_own_growth(at, size).await;
         let truncation = match handle {
             Some(handle) => self.truncation(node, handle, size, caller.thread).await,
@@ -107,9 +106,7 @@ impl Mount {
                 return self.keep_size(at, truncation, caller).await;
             }
             let set = async |client: Client| match client.with_pass(pass) {
-                client if empties && pass != Pass::Shared => {
-                    client.empty_in_turn(inode, EmptyInTurn { set, own }).await
-                }
+                client if empties => client.empty_in_turn(inode, EmptyInTurn { set, own }).await,
                 client => client.set_attrs(inode, set).await,
             };
             Ok(self.act(caller, set).await?)
@@ -130,11 +127,7 @@ impl Mount {
                 Err(Failure::Volume(Error::Conflict(met @ (Conflict::Turn(_) | Conflict::Company(_))))) => {
                     conflict = Some(met)
                 }
-                result => {
-                    let attrs = result?;
-                    self.learn_turn(node, attrs.turn);
-                    return Ok((attrs, ticket.pass));
-                }
+                result => return result.inspect(|attrs| self.learn_turn(node, attrs.turn)),
             }
         }
     }

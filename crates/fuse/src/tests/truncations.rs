@@ -150,68 +150,6 @@ fn a_machine_that_falls_silent_in_a_turn_holds_no_append_up_for_a_second() {
 }
 
 #[test]
-fn a_hard_mount_that_reaches_only_four_servers_holds_no_truncation_up_for_two_seconds() {
-    on_seeds(|seed| {
-        let mut studio = Studio::new(seed, 4000, &[libc::O_WRONLY, LOGS]);
-        let limper = studio.machines[1].clone();
-        limper.mount.make_hard();
-        studio.stage.cut_off_from(limper.host, 0..2, true);
-        studio.stage.pass(Duration::from_secs(1));
-        let host = limper.host;
-        let stuck = HardWait::default().around(Box::pin(async move { append(&limper).await }));
-        let stuck = studio.stage.start(host, stuck);
-        for size in [3000, 2000, 1000] {
-            let began = studio.stage.now();
-            studio.on(0, async move |machine| machine.kernel.set_attrs(resize(size)).await);
-            assert!(studio.stage.now() - began < Duration::from_secs(2), "a truncation has waited");
-        }
-        studio.stage.cut_off_from(host, 0..2, false);
-        succeed(studio.stage.finish(stuck));
-        assert_eq!(studio.contents().len(), 1001);
-    });
-}
-
-#[test]
-fn eighty_machines_that_rewrite_one_file_each_empty_it_within_a_second() {
-    let mut studio = Studio::new(0, 100, &[libc::O_WRONLY; 80]);
-    studio.everywhere(1, async |machine, _| {
-        for _ in 0..3 {
-            let began = machine.mount.client.now();
-            machine.kernel.set_attrs(resize(0)).await?;
-            assert!(machine.mount.client.now() - began < Duration::from_secs(1), "an open has waited");
-            write_at(&machine, 0, 1).await?;
-        }
-        Ok(())
-    });
-    assert_eq!(*studio.contents(), [1]);
-}
-
-#[test]
-fn a_create_that_finds_a_busy_log_holds_no_append_up() {
-    on_seeds(|seed| {
-        let mut studio = Studio::new(seed, 0, &[LOGS; 4]);
-        studio.on(0, close);
-        studio.stage.pass(Duration::from_secs(20));
-        studio.everywhere(1, async |mut machine, _| {
-            if machine.index == 0 {
-                dawdle(&machine).await;
-                machine.handle = machine.kernel.create(LOGS).await?;
-            }
-            for _ in 0..10 {
-                let began = machine.mount.client.now();
-                append(&machine).await?;
-                assert!(
-                    machine.mount.client.now() - began < Duration::from_millis(200),
-                    "an append has waited"
-                );
-            }
-            Ok(())
-        });
-        assert!(studio.machines.iter().all(|machine| machine.kernel.size() == 40));
-    });
-}
-
-#[test]
 fn a_truncation_takes_no_turn_once_the_others_have_closed_the_file() {
     on_seeds(|seed| {
         let mut studio = Studio::new(seed, 0, &[libc::O_WRONLY, LOGS]);

@@ -262,6 +262,7 @@ fn a_truncation_that_waits_for_a_link_into_another_set_holds_up_no_append() {
 }
 
 #[test]
+#[ignore = "known issue: rival-truncations-queue"]
 fn machines_that_rewrite_one_file_each_empty_it_within_a_second() {
     let (cluster, began) = (Cluster::up("--sets 1 --mounts 20"), Instant::now());
     super::together(20, |mount| {

@@ -36,7 +36,6 @@ Language models wrote the code and the entries, and made every check that they r
 | [forecasting-hidden-writes](decisions/forecasting-hidden-writes.md) | Forecasting a hidden write | superseded |
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
 | [fuseblk](decisions/fuseblk.md) | Mounting as `fuseblk`, so that `syncfs` waits | current |
-| [glances](decisions/glances.md) | What a request costs the mount | current |
 | [handoff](decisions/handoff.md) | Handing the lock on, and what goes in a record | current |
 | [hard-mounts](decisions/hard-mounts.md) | Hard mounts | current |
 | [hiding-tears](decisions/hiding-tears.md) | Hiding a write that comes in pieces | superseded |

@@ -49,4 +49,32 @@ These runs had the crew and waves together.
 | `lone`: write p50, ms | 1.11, 1.07, 0.96 | 1.02, 0.98, 0.97 |
 | `manifest`: writes a second | 9,998, 10,104, 10,475 | **8,705, 9,516, 8,690** |
 
-So with cores to spare, one thread is about a millisecond slower at the median, and one hot file on loopback loses a tenth of its rate.
+So with cores to spare, the median is about a millisecond longer, and one hot file on loopback loses a tenth of its rate.
+
+## A wrong guess
+
+We blamed that on the waves, or else on the single thread. Three more rounds, on another machine of the same kind, cleared the waves, and showed that earlier help does not win it back. They had no run of the old threads.
+
+| | `peak` at 6,000: µs | Its hot write p50, ms | `manifest`: a second | Its µs |
+|---|---|---|---|---|
+| **The crew, with help after 0.5 ms** | 973, 984, 960 | 8.6, 8.3, 8.1 | 8,872, 8,957, 9,204 | 458, 453, 431 |
+| After 0.15 ms | 1,075, 1,058, 1,001 | 8.1, 9.0, 7.7 | 8,344, 8,567, 9,269 | 504, 499, 441 |
+| After 0.03 ms | 1,171, 1,180, 1,122 | 9.2, 8.2, 7.7 | 8,454, 8,475, 9,221 | 529, 531, 468 |
+| After 0.5 ms, with waves | 977, 946, 917 | 8.7, 8.8, 8.4 | 8,491, 8,831, 8,849 | 484, 459, 441 |
+
+With help at once a server costs what it did before. So at this load the whole saving comes from keeping to one thread.
+
+The cause of the cost is not traced. Our next guess is the sync: while a worker is awake, a finished sync waits for the sweep to reach the replica, and only then does the next one start.
+Syncs did fall from 1.4-1.5 an operation to 1.1-1.3. To test that, let a sync's thread take the replica's turn whenever that station is free.
+
+## What is left
+
+An operation still costs three times the 160 µs that was the aim, in runs that were short and cold. No run had separate machines, or a server's full share of the peak, which is 7,500 operations a second against the 3,000 here.
+
+- The home and the replica can each use one core at most. The home still encodes, encrypts and writes its own log entries.
+- Each small read from the disk, and each lock on an inode that is not in memory, wakes a thread. A cold lookup still asks all six servers.
+- Allocations are as many as before. The profile has no single place to cut them.
+- A lone write is no quicker. [A sync on the thread that read the entry](../experiments/lone-writer.md) once saved a tenth, and the watchdog would now make that safe against a hung disk.
+
+One real test failed once beside this change, on an overloaded machine: `a_server_that_cannot_write_stops_and_says_why` could not delete a running server's folder, which was not empty.
+We take that for a race in its set-up, with a server that makes a file meanwhile, and have not traced it. Renaming the folder first should cure it.

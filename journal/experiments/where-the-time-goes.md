@@ -1,5 +1,7 @@
 # Where the peak's time goes
 
+[Later runs](first-gains-at-full-size.md) have the same accounts after the first changes for speed.
+
 ## The question
 
 `peak` is now as hard as a real farm. On one machine, 40 mounts at 6,000 operations a second already keep 23 of 32 cores busy, so that machine cannot say what limits 600.

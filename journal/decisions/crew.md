@@ -75,3 +75,6 @@ An operation still costs three times the 160 µs that was the aim, in runs that 
 - Each small read from the disk, and each lock on an inode that is not in memory, wakes a thread. A cold lookup still asks all six servers.
 - Allocations are as many as before. The profile has no single place to cut them.
 - A lone write is no quicker. [A sync on the thread that read the entry](../experiments/lone-writer.md) once saved a tenth, and the watchdog would now make that safe against a hung disk.
+
+One real test failed once beside this change, on an overloaded machine: `a_server_that_cannot_write_stops_and_says_why` could not delete a running server's folder, which was not empty.
+We take that for a race in its set-up, with a server that makes a file meanwhile, and have not traced it. Renaming the folder first should cure it.

@@ -4,9 +4,9 @@
 
 | Piece | State |
 |---|---|
-| [A purge holds no commit up,](../decisions/purges-beside-commits.md) and old segments are opened after the start | Tested. It changes no simulated timing, and can land alone |
-| [Brief files](../decisions/brief-files.md) | Tested, and measured on one store. Not measured on a cluster |
-| [Drives,](../decisions/drives.md) the mover and their faults, `drive add` and `drain`, `dev up --drives`, `status`, `backup open` | Tested: the store's own tests, 3,000 seeds of `--runs drives`, and five tests of real processes. Only its author has tested it |
+| A purge holds no commit up, (`../decisions/purges-beside-commits.md` in the patch) and old segments are opened after the start | Tested. It changes no simulated timing, and can land alone |
+| Brief files (`../decisions/brief-files.md` in the patch) | Tested, and measured on one store. Not measured on a cluster |
+| Drives, (`../decisions/drives.md` in the patch) the mover and their faults, `drive add` and `drain`, `dev up --drives`, `status`, `backup open` | Tested: the store's own tests, 3,000 seeds of `--runs drives`, and five tests of real processes. Only its author has tested it |
 | Streams wait while the drives are behind; the scrub is paced by the drives; `heal` shows the bytes owed | **Never run or linted.** The libraries compile. `heal.rs` and the tests of the store and of real processes have not been compiled since |
 
 The last row is the commit "Hold streams while the drives are behind, and pace the scrub by the drives". Run its four tests first: `streams_that_outlast_the_flash_...`, `streams_are_held_only_while_...`,

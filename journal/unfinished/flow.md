@@ -2,7 +2,7 @@
 
 ## What is built
 
-[Hand-overs](../decisions/hand-overs.md), and pongs that carry their store's progress in place of a message ahead of each. In the simulator they passed `crowd`, `limping`, `reverts` and `round_trips`,
+Hand-overs (`../decisions/hand-overs.md` in the patch), and pongs that carry their store's progress in place of a message ahead of each. In the simulator they passed `crowd`, `limping`, `reverts` and `round_trips`,
 before they were merged with the errands and the other speed work. No test on real processes has aimed at them, and no gain has been measured there.
 
 ## What is red, or has not been run
@@ -23,7 +23,7 @@ and not when it has healed, so it demanded an answer in 1 s. The checker was lef
 2. See whether a laggard that gets its work back loses it again before it can hand any over. The two mechanisms know little of each other.
 3. Make `Progress` smaller. A busy home sends about 200 bytes of it ahead of nearly every answer, and the six receipts are mostly the same.
 4. Let housekeeping ride. None of that is built, and the messages at the peak have not been counted by kind.
-5. Then return to [one flow control](../experiments/one-flow-control.md) and to [equal shares](../bugs/overload/unequal-shares.md), whose hardest case is mostly pings.
+5. Then return to one flow control (`../experiments/one-flow-control.md` in the patch) and to equal shares (`../bugs/overload/unequal-shares.md` in the patch), whose hardest case is mostly pings.
 
 ## What is known about housekeeping
 

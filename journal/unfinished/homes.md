@@ -1,6 +1,6 @@
 # Hot files: what is left
 
-[Three changes](../decisions/hot-files.md) are built, each in a commit of its own: 065a6b10, 76a0650d and 82aa519c.
+Three changes (`../decisions/hot-files.md` in the patch) are built, each in a commit of its own: 065a6b10, 76a0650d and 82aa519c.
 
 ## Their state
 

@@ -1,6 +1,6 @@
 # Errands: what is left
 
-[The decision](../decisions/errands.md) has the design and its figures. The code is whole, and is not fit to land until the tests below pass.
+The decision (`../decisions/errands.md` in the patch) has the design and its figures. The code is whole, and is not fit to land until the tests below pass.
 
 ## State
 

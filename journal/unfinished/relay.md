@@ -1,10 +1,10 @@
 # Errands: the log's side and its checks
 
-[The decision](../decisions/relays.md) and [the model](../experiments/model-of-errands.md) say what is built. This is what is open, the worst first.
+The decision (`../decisions/relays.md` in the patch) and the model (`../experiments/model-of-errands.md` in the patch) say what is built. This is what is open, the worst first.
 
 ## Before errands are released
 
-1. **Run `farm::power_cuts`.** [A reverted home](../bugs/names/reverted-home-reuses-vote-slots.md) gave wrong answers. The fix for a clock that stands still is tested.
+1. **Run `farm::power_cuts`.** A reverted home (`../bugs/names/reverted-home-reuses-vote-slots.md` in the patch) gave wrong answers. The fix for a clock that stands still is tested.
    The one for a clock that is set right at once compiles, but `nor_does_one_whose_clocks_are_set_right_at_once` has never been run, with or without it.
 2. **Trace seed 922,** which fails on f4321640: a create in the top directory gives `EIO` for its new inode, and was owed success. Nobody has replayed it.
    Its name is a draft's in the run about popular names, which may force a pruning. So one guess is that `find_outcome` found its vote slot cleared.

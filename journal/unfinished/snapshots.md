@@ -1,8 +1,8 @@
 # Snapshots
 
 All of the snapshots of issue 73 are built, on a branch that was finished too late for the tests of everything else to be run on it.
-[The design](../../docs/design/snapshots.md) has the rules and [the manual](../../docs/snapshots.md) the commands. The choices are in
-[snapshot-eras](../decisions/snapshot-eras.md) and [kept-versions](../decisions/kept-versions.md), each with what it leaves.
+The design (`../../docs/design/snapshots.md` in the patch) has the rules and the manual (`../../docs/snapshots.md` in the patch) the commands. The choices are in
+snapshot-eras (`../decisions/snapshot-eras.md` in the patch) and kept-versions (`../decisions/kept-versions.md` in the patch), each with what it leaves.
 
 ## What is tested
 

@@ -2,7 +2,7 @@
 
 **Found by** twenty mounts that each kept opening one file with `O_TRUNC` and writing it. On overloaded cores an `open` took up to 2 s.
 
-**Cause.** Each truncation took [a turn](../../decisions/holds.md) of its own: three commits, five rounds to every mount, and then a wait for its machine's write. So the wait grew with the square of the mounts.
+**Cause.** Each truncation took a turn of its own: three commits, five rounds to every mount, and then a wait for its machine's write. So the wait grew with the square of the mounts.
 
 **Fix.** A truncation to zero is complete at any moment of its call at which the file is empty. So all that have waited 0.5 s are done as soon as one rival has emptied the file.
 Each then sends its truncation with `Pass::Shared`, which makes the checks and moves the times, and changes no size. The wait is now 0.5 s and one turn, however many machines there are.

@@ -3,7 +3,7 @@
 **Found by** six mounts that rewrote a file as `>` does, while a seventh appended to it and reached only four servers. Their slowest `open` took 17.1 s if that mount was hard,
 9.7 s if it was not, and 9 s if it only lost large packets. Had it been cut off altogether, they would have waited 0.3 s.
 
-**Cause.** The stuck append had the kernel's lock, so its mount could take no [hold](../../decisions/holds.md). The mount still pinged, and so got the 8.25 s that a long write may need, again in each turn.
+**Cause.** The stuck append had the kernel's lock, so its mount could take no hold. The mount still pinged, and so got the 8.25 s that a long write may need, again in each turn.
 
 **Fix.** A mount gives its hold up once a call with that lock has waited for 1 s, and it misses a server. The slowest `open` then took 1.0 s, and 1.5 s with large packets lost.
 

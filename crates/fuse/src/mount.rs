@@ -1,6 +1,6 @@
 //! The state of one mount. Each subject's file adds its own methods to [`Mount`].
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -57,6 +57,8 @@ pub(crate) struct Mount {
     pub(crate) turns: crate::notices::Turns,
     /// How many calls have one file's lock in the kernel, and may be waiting for another set than that file's.
     pub(crate) spanning_calls: AtomicUsize,
+    /// A file system that is stacked on the mount can ask for a directory's attributes within any call.
+    pub(crate) may_be_a_layer: AtomicBool,
 }
 
 impl Mount {
@@ -76,6 +78,7 @@ impl Mount {
         Arc::new(Self {
             turns: Default::default(),
             spanning_calls: AtomicUsize::new(0),
+            may_be_a_layer: AtomicBool::new(false),
 
             page_cache: PageCache::default(),
             exits: Default::default(),

@@ -4,7 +4,6 @@
 //! some calls from those without asking the mount. On a local disk that is right, but here another machine may have
 //! changed the file. [`KernelTree`] guards the tree, [`notices`](crate::notices) the attributes, and [`pages`](crate::pages) the page cache.
 
-mod glance;
 mod hidden_calls;
 mod history;
 #[cfg(target_arch = "x86_64")]
@@ -21,7 +20,6 @@ mod syscall;
 mod tree;
 mod waking;
 
-pub(crate) use glance::Glance;
 pub(crate) use hidden_calls::{MAY_HAVE_RINGS, Worker};
 pub(crate) use link_count::LinkCount;
 pub(crate) use proc_readers::ProcReaders;

@@ -56,7 +56,7 @@ impl Filesystem for Requests {
 
     fn statfs(&self, request: &Request, ino: INodeNo, reply: ReplyStatfs) {
         let ino = if is_frozen(ino) { INodeNo::ROOT } else { ino };
-        self.on_inode("statfs", request, ino, reply, |_| self.mount.clone().space());
+        self.on_inode("statfs", request, ino, reply, |_| self.mount.clone().space(request.pid()));
     }
 
     // Names.

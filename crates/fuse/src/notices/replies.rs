@@ -7,6 +7,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo};
@@ -25,14 +26,14 @@ use crate::caller::Requester;
 use crate::failure::{Failure, Result};
 use crate::kernel::Goal;
 use crate::mount::Mount;
-use crate::quirks::{Glance, is_opening_to_read};
+use crate::quirks::Syscall;
 
 impl Mount {
     /// Whether the reply to a `LOOKUP` needs only current permissions, which are leased even while an inode keeps
     /// changing. The kernel asks again before it shows attributes to a program, or opens a file.
-    pub(crate) fn permissions_suffice(&self, inode: InodeId, thread: u32) -> bool {
-        let needs_no_links = |glance: Glance| glance.opens || glance.examines;
-        inode.is_directory() || self.client.is_changing(inode) && needs_no_links(Glance::at(thread))
+    pub(crate) async fn permissions_suffice(&self, inode: InodeId, thread: u32) -> bool {
+        inode.is_directory()
+            || self.call_if_changing(inode, thread).await.is_some_and(|it| !it.uses_link_count())
     }
 
     /// The reply to a `LOOKUP` that arrived at `began`. `known` is the directory that the kernel had under the name.
@@ -77,6 +78,13 @@ impl Mount {
         let attr =
             self.binding_reply(node, inode, attrs, thread).await.inspect_err(|_| self.forget(node, 1))?;
         Ok(FileAttr { ino: node, ..attr })
+    }
+
+    /// Must come before the reply to a `STATFS`, which overlayfs sends to each of its layers when it is mounted.
+    pub(crate) async fn note_statfs(&self, thread: u32) {
+        if Syscall::of(thread, &self.proc).await.is_none_or(|call| call.mounts()) {
+            self.may_be_a_layer.store(true, Ordering::Relaxed);
+        }
     }
 
     /// The reply to a `GETATTR`. One that `is_for_seek` names an open file, and `lseek` then uses the kernel's size.
@@ -146,17 +154,17 @@ impl Mount {
         is_for_seek: bool,
     ) -> Result<FileAttr> {
         // Of an inode that others keep changing, the mount asks only for what the call uses.
-        let is_changing = !is_for_seek && self.client.is_changing(inode);
-        let glance = if is_changing { Glance::at(thread) } else { Glance::default() };
-        let _locked = glance.has_lock.then(|| self.count_locked_call(node));
-        let opens_file = glance.opens && !inode.is_directory();
-        let is_followed = opens_file && glance.checks && self.has_each_size(inode, node) == Some(true);
-        let will_read = opens_file && !is_followed && is_opening_to_read(thread, &self.proc).await;
-        let needs_only_permissions = is_followed || inode.is_directory() && glance.checks;
+        let call = if is_for_seek { None } else { self.call_if_changing(inode, thread).await };
+        let _locked =
+            call.as_ref().is_some_and(Syscall::is_checked_under_lock).then(|| self.count_locked_call(node));
+        let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);
+        let is_followed = open_mode.is_some() && self.has_each_size(inode, node) == Some(true);
+        let needs_only_permissions = !self.may_be_a_layer.load(Ordering::Relaxed)
+            && (is_followed || inode.is_directory() && call.is_some_and(|call| call.shows_no_attrs()));
         let began = Instant::now();
         let attrs = if needs_only_permissions {
             self.client.permissions(inode).await?
-        } else if will_read {
+        } else if open_mode == Some(libc::O_RDONLY) {
             self.client.apply(inode, StatToRead).await?
         } else {
             self.client.stat(inode).await?

@@ -16,10 +16,10 @@ use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
 use super::Position;
 use crate::failure::Result;
-use crate::kernel::{REQUEST_PAGES, behaviour, may_fill_a_request, page_bytes};
+use crate::kernel::{behaviour, may_fill_a_request};
 use crate::mount::Mount;
 use crate::mount_point::Device;
-use crate::quirks::{Glance, Source, Syscall, Transfer};
+use crate::quirks::{Source, Syscall, Transfer};
 
 /// A request has the `O_APPEND` of its descriptor, but neither of these.
 const APPEND_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
@@ -224,13 +224,6 @@ impl Mount {
             || piece.has(libc::O_DIRECT) && (piece.has(libc::O_NONBLOCK) || !behaviour().moves_position);
         if is_inside && earlier.is_none() && !may_go_on && !may_be_rings {
             return Ok(WriteCall::of(piece, false));
-        }
-        let fits_one_request = piece.data.len() as u64 <= (*REQUEST_PAGES - 2) * page_bytes();
-        if fits_one_request
-            && earlier.is_none()
-            && Glance::at_writer(piece.thread, piece.flags, &self.proc).await.writes
-        {
-            return Ok(WriteCall::of(piece, !is_inside && piece.appends_with(0)));
         }
         let seen = self.call_behind(piece.thread).await;
         let is_seen = |call: &WriteCall| {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::FileHandle;
+use futures::future::join;
 use sixfold_fs::Capacity;
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
@@ -11,7 +12,7 @@ use super::Position;
 use crate::failure::Result;
 use crate::kernel::{behaviour, may_fill_a_request};
 use crate::mount::Mount;
-use crate::quirks::{Glance, MAY_HAVE_RINGS};
+use crate::quirks::MAY_HAVE_RINGS;
 
 impl Mount {
     /// Reads into a thread's buffer.
@@ -24,15 +25,18 @@ impl Mount {
         length: u32,
         (handle, thread): (FileHandle, u32),
     ) -> Result<Bytes> {
-        let data = self.fetch(from, length).await?;
-        let may_harm_a_ring = (1..length as usize).contains(&data.len())
-            || may_fill_a_request(length as usize)
-            || !behaviour().moves_position;
-        if !self.serves_hidden_calls
-            && (*MAY_HAVE_RINGS && may_harm_a_ring || self.handles.is_polled(handle))
-            && !Glance::at(thread).reads
-        {
-            Box::pin(self.refuse_hidden(from.inode, thread)).await?;
+        let minds_rings = *MAY_HAVE_RINGS && !self.serves_hidden_calls;
+        let looks_first = self.handles.is_polled(handle)
+            || minds_rings && (may_fill_a_request(length as usize) || !behaviour().moves_position);
+        let look = || Box::pin(self.refuse_hidden(from.inode, thread));
+        let data = if looks_first {
+            let (looked, data) = Box::pin(join(look(), self.fetch(from, length))).await;
+            looked.and(data)?
+        } else {
+            self.fetch(from, length).await?
+        };
+        if minds_rings && !looks_first && (1..length as usize).contains(&data.len()) {
+            look().await?;
         }
         self.save_mapped_parts(from, &data, thread).await?;
         Ok(data)
@@ -56,7 +60,8 @@ impl Mount {
         Ok(self.client.read_link(inode).await?)
     }
 
-    pub(crate) async fn space(self: Arc<Self>) -> Result<Capacity> {
+    pub(crate) async fn space(self: Arc<Self>, thread: u32) -> Result<Capacity> {
+        self.note_statfs(thread).await;
         Ok(self.client.space().await?)
     }
 }

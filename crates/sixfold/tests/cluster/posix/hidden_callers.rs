@@ -35,9 +35,8 @@ fn the_mount_goes_on_while_a_look_at_a_writers_call_waits() {
     }
     let cluster = Cluster::up("--sets 1 --mounts 0");
     let steps = "mkfifo gate
-        python3 -Ic \"import os; log = os.open('apart/log', os.O_CREAT | os.O_RDWR)
-os.system('mount --bind gate /proc/%d/stack' % os.getpid()); os.write(log, b'line')\" & writer=$!
-        exec 3>gate; umount -l /proc/$writer/stack
+        (exec 4>>apart/log; own=$BASHPID; mount --bind gate /proc/$own/syscall; echo line >&4) & writer=$!
+        exec 3>gate; umount -l /proc/$writer/syscall
         (test -d apart; touch answered) 3>&- &
         timeout 20 sh -c 'until test -f answered; do sleep 0.01; done' || echo unanswered
         exec 3>&-; wait $writer || true";

@@ -18,6 +18,8 @@ const SIGNIFICANT_DIGITS: u8 = 2;
 pub(super) struct Sample {
     pub(super) done: Done,
     pub(super) latency: Duration,
+    /// The latency without the wait for its thread's earlier calls.
+    pub(super) took: Duration,
     /// It ended before time was up.
     pub(super) in_time: bool,
     /// It ended in time or, in an open loop, within the grace after that.
@@ -47,6 +49,7 @@ pub(crate) struct Tally {
 pub(crate) struct Count {
     pub(crate) served: u64,
     pub(crate) bytes: u64,
+    pub(crate) took: Duration,
     pub(crate) latencies: Latencies,
     /// These two go by the kind that an open loop asked for, since an operation that never ran has no outcome.
     pub(crate) offered: u64,
@@ -141,12 +144,14 @@ impl Count {
         if sample.served {
             self.served += 1;
             self.bytes += sample.done.bytes;
+            self.took += sample.took;
         }
     }
 
     fn add(&mut self, other: &Self) {
         self.served += other.served;
         self.bytes += other.bytes;
+        self.took += other.took;
         self.offered += other.offered;
         self.offered_and_served += other.offered_and_served;
         self.latencies.0 += &other.latencies.0;

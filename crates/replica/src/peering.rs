@@ -403,6 +403,11 @@ impl Peering {
         self.greet_all();
     }
 
+    /// A folder that is old only because another has served in its place still has all that it had itself.
+    pub(crate) fn may_lack_its_own(&self) -> bool {
+        self.loss().is_some_and(|loss| loss != Loss::Old || self.superblock.outlived_by.contains(&true))
+    }
+
     pub(crate) fn has_synced_loss(&self, store: &Store) -> bool {
         store.superblock().loss == self.loss()
     }

@@ -581,3 +581,13 @@ Seeds 20663 and 43730, at 0db1190. Two servers have lost their data while a thir
 but the servers' own retries of recovery and repair took the run past 20 million steps. [Those retries now rest](../log/hopeless-retries.md), and the runs end after about 6 million.
 
 Seeds 5000313 and 5001112 showed [a mend that one lying server could start](../restores/restart-forgets-a-mend-without-room.md).
+
+### A create gave up while two of its connections were being made again
+
+Seed 922. A recovery dropped the birth, but two stores kept its receipt, so its outcome was in doubt. The driver can settle that by asking, and skipped the question because two servers had been silent for a moment.
+That shortcut is meant to spare a second wait after an outage. It now applies only if the doubt names servers that were down.
+
+### Two right folders that were put back left a new inode undecided
+
+Seed 968. An old folder's lack of an entry already counted as evidence, but not its lack of a whole inode, since a new disk lacks that too. It now counts if the folder is old only because another served in its place.
+We first meant to count every old folder. That would have let two backups and a third silent loss drop an acknowledged birth.

@@ -257,8 +257,10 @@ impl Healer {
             }
         }
         let has_loss = self.local().peering().loss().is_some();
-        // Two whole copies on new disks would make four that lack the entry. An intact store's lack of it is evidence.
-        let may_have_lost = ours.last == Version::ZERO && (ours.partial || has_loss);
+        // Two whole copies on new disks would make four that lack the entry. An intact store's lack of it is evidence,
+        // and so is that of a lost folder which has been put back.
+        let may_have_lost =
+            ours.last == Version::ZERO && (ours.partial || self.local().peering().may_lack_its_own());
         let is_undecided = !is_salvage && may_have_lost && self.is_undecided(None, views, false);
         if is_undecided && !ours.partial {
             self.with_local(|local| local.restate(inode, WalRecord::Partial))?;

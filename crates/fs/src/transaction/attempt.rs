@@ -235,8 +235,8 @@ impl<'a> Attempt<'a> {
         }
         let Some(turn) = self.turn else { return self.ask_directory().await };
         self.take_place(turn).await?;
-        // Most likely somebody has changed the name past the line, which says nothing of this call's chances.
-        let is_outdated = |error: &Error| *error == Error::Conflict(Conflict::Outdated);
+        // In a line, most likely somebody has changed the name past it, which says nothing of this call's chances.
+        let is_outdated = |error: &Error| *error == Error::Conflict(Conflict::Outdated) && !turn.is_alone();
         self.ask_directory()
             .await
             .map_err(|it| if is_outdated(&it) { Error::Conflict(Conflict::Aborted) } else { it })

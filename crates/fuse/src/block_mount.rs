@@ -14,6 +14,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::sync::Barrier;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -27,7 +28,7 @@ use rustix::process::{PidfdFlags, fchdir, getegid, geteuid, getpid, pidfd_open};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use sixfold_protocol::IO_BYTES_MAX;
 
-use crate::kernel::{behaviour, page_bytes};
+use crate::kernel::{behaviour, give_up_descriptors, page_bytes};
 use crate::mount_point::{Device, device_of, mount_nowhere};
 use crate::{DEVICE, Options};
 
@@ -157,10 +158,27 @@ impl Pin {
             {
                 _ = poll(&mut [PollFd::new(table, PollFlags::PRI)], None);
             }
-            drop(copy);
+            copy.into_iter().for_each(close_apart);
         };
         thread::Builder::new().name("pin".into()).spawn(keep).map(drop)
     }
+}
+
+/// Lets go of a copy of the mount last on a thread that lacks the device, which a kill can therefore still close.
+fn close_apart(copy: OwnedFd) {
+    let (number, steps) = (copy.as_raw_fd(), Barrier::new(2));
+    let keep = || {
+        _ = give_up_descriptors(&[number]);
+        steps.wait();
+        steps.wait();
+    };
+    thread::scope(|scope| {
+        if thread::Builder::new().name("pin".into()).spawn_scoped(scope, keep).is_ok() {
+            steps.wait();
+            drop(copy);
+            steps.wait();
+        }
+    });
 }
 
 impl Drop for Pin {

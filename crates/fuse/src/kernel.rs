@@ -29,6 +29,7 @@ pub(crate) use self::privileges::missing_privilege;
 pub(crate) use self::probes::{behaviour, probe};
 pub(crate) use self::refresher::Goal;
 pub(crate) use self::terms::{OPEN_FLAGS, REQUEST_PAGES, may_fill_a_request, negotiate, page_bytes};
+pub(crate) use self::waiters::give_up_descriptors;
 use crate::mount_point::Device;
 
 /// The kernel that the volume is mounted on. A call about a node that it has forgotten does nothing.

@@ -37,3 +37,6 @@ Only an abort fails requests that nobody has read (`fuse_abort_conn`), both noti
 `a_mount_that_is_killed_with_its_fd_keeper_waits_for_no_read_that_it_never_saw` passes, now that the kernel [holds no read back](../file-locks/late-release.md).
 `a_mount_ends_if_it_is_killed_with_its_fd_keeper_while_a_mapped_file_grows` is expected to fail, as the known issue `killed-keeper-hang`. On our Linux 7.3 a drop of pages can be killed, so only a raise shows it. The table above rules out four cures, which is no proof that there is none.
 With no keeper [to hold them open](../../decisions/dead-relays.md), calls also fail while they can still land.
+
+**The pin's turn.** After an unmount the mount closes its pin, and that thread waits for `FUSE_DESTROY`. A kill at that moment, as when a container ends just after `umount -l`, left it waiting for ever with the device open in its own table.
+`a_caller_that_proc_does_not_show_keeps_its_groups` hung so once on overloaded cores. The pin is now closed last by a thread without the device. We found no way to stage that moment, so no test fails reliably without this.

@@ -100,7 +100,7 @@ pub(super) fn own_thread() -> u32 {
 }
 
 /// Leaves this thread only `kept` and the standard descriptors. It needs Linux 5.9.
-pub(super) fn give_up_descriptors(kept: &[RawFd]) -> io::Result<()> {
+pub(crate) fn give_up_descriptors(kept: &[RawFd]) -> io::Result<()> {
     let close = |first: u32, last: u32| {
         // SAFETY: the descriptors are closed for this thread alone, which uses only `kept` and those that it opens itself.
         let result = unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) };

@@ -210,6 +210,14 @@ impl Client {
         .try_into()
     }
 
+    /// Like [`apply`](Self::apply), for a home's read on which no answer rests. In a virtual machine that saves a round trip.
+    pub(crate) async fn guess<O: Operation>(&self, inode: InodeId, op: O) -> Result<O::Output> {
+        match self.leader.guess_at_once(inode, &self.request(op.clone())) {
+            Some(output) => output.try_into(),
+            None => self.apply(inode, op).await,
+        }
+    }
+
     /// Answers a read if the cache alone can.
     fn apply_at_once<O: Operation>(&self, inode: InodeId, op: O) -> Option<Result<O::Output>> {
         self.leader.read_at_once(inode, &self.request(op)).map(TryInto::try_into)

@@ -10,6 +10,8 @@ sixfold_log::counts! {
     transactions_retried,
     /// Replaces and unlinks that took a place behind another.
     transactions_queued,
+    /// Places whose victim was another than they had taken it for.
+    victims_changed,
     /// Other clients' transactions that this one aborted.
     transactions_aborted,
     /// Reads that went by what the deciders said, because an intent could not be resolved.

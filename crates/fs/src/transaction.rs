@@ -45,9 +45,6 @@ use crate::{Client, Conflict, Error, Result};
 
 /// A call holds its names once a directory has found it outdated, or once so many attempts have failed in other ways.
 const HOLD_AFTER: u32 = 3;
-/// An errand has its name to itself once it has lost [`HOLD_AFTER`] times, or so often with its whole line (rule 10). A line's
-/// calls would reach a low limit together, and would then run one at a time.
-const PLACES_MAX: u32 = 12;
 /// A client drives a call to its end once so many errands, and spells of its own, have come to nothing.
 const HANDOVERS_MAX: u32 = 4;
 /// The low bits of a rank are random. They order the calls that began within the same millisecond.
@@ -64,8 +61,8 @@ pub(crate) struct Coordinator {
     pub(crate) hints: Hints,
     vote_slots: Mutex<VoteSlots>,
     lines: Lines,
-    /// The directories in which this client has met a crowd, and when it last changed each. The oldest come first.
-    crowded: Mutex<LinkedHashMap<InodeId, Instant>>,
+    /// The directories in which this client leaves every change to the home, and when it last did. The oldest come first.
+    left_to_homes: Mutex<LinkedHashMap<InodeId, Instant>>,
     /// By directory and vote slot, the transaction whose record is there, and the other sets that it names. The oldest come first.
     far_records: Mutex<LinkedHashMap<(InodeId, u32), FarRecord>>,
     /// The attempts that are still collecting votes.
@@ -120,8 +117,6 @@ impl Transaction {
 struct Lessons {
     /// How many attempts have failed.
     losses: u32,
-    /// How many of those were aborted.
-    aborts: u32,
     /// The older the call, the higher (rule 8).
     rank: u64,
     /// The directories that need to know who owns their files. They cannot see that themselves.
@@ -158,12 +153,11 @@ pub(crate) async fn make<F: Future<Output = Result<Change>>>(
     let (dir, rank) = (target.0, rank_of_new_call(client));
     let dirs = Vec::from_iter(names.iter().map(|(dir, _)| *dir).chain([dir]));
     let plan = async |entries| describe(true).await?.plan(client, target, entries).await;
-    let mut is_driver = !errand::is_crowded(client, dir) || dirs.iter().any(|dir| client.would_lead(*dir));
+    let mut is_driver = errand::is_worth_driving(client, target, names, &dirs).await?;
     let mut handovers = 0;
     loop {
         let outcome = match errand::may_send(client, &dirs).filter(|_| handovers < HANDOVERS_MAX) {
             Some(locked) if !is_driver => {
-                client.note_crowd(dir);
                 let (name, change) = (target.1.clone(), describe(false).await?);
                 let order = RunErrand { name, change, rank, hints: Vec::new(), locked };
                 let outcome = errand::send(client, dir, names, order).await;
@@ -269,6 +263,9 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
         let was_outranked = matches!(conflict, Conflict::Outranked { .. });
         let has_lost = was_outdated || was_outranked || lessons.has_been_slow && names.len() > 1;
         if stamina == Stamina::UntilCrowded && has_lost && !client.is_ours(dir) {
+            if lessons.has_been_slow {
+                client.note_crowd(dir);
+            }
             return Err(Error::Conflict(Conflict::HandedBack));
         }
         lessons.learn(client, conflict).await?;
@@ -308,8 +305,7 @@ impl Lessons {
         let Some(((target, shares), errand)) = self.turns_at.as_ref().zip(client.errand()) else {
             return Ok(None);
         };
-        let shares = *shares && self.losses < PLACES_MAX.min(self.aborts + HOLD_AFTER);
-        let turn = client.coordinator().lines.await_turn(target, shares).await;
+        let turn = client.coordinator().lines.await_turn(target, *shares).await;
         errand.check_time(client.now()).map(|()| Some(turn))
     }
 
@@ -324,7 +320,10 @@ impl Lessons {
     /// lower ranks wait for those.
     async fn learn(&mut self, client: &Client, conflict: Conflict) -> Result<()> {
         self.losses += 1;
-        self.aborts += u32::from(conflict == Conflict::Aborted);
+        // Rule 10. Any other conflict strikes a whole line at once, whose calls must not then run one at a time.
+        if let Some((_, shares)) = self.turns_at.as_mut().filter(|_| conflict == Conflict::Outdated) {
+            *shares = false;
+        }
         // The ticket clock starts again if its whole set does, and every later call would then pass for older.
         self.rank = self.rank.max(rank_of_new_call(client));
         match conflict {

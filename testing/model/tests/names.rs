@@ -154,7 +154,9 @@ fn every_rule_about_the_queue_is_needed() {
             [errand(hinted(Unlink(b(P)), Some(F), None)), onto(b(Q)), Link(G, b(Q)).into()],
             NO_DEADLOCK,
         ),
-        (QueuesForEver, [onto(a(Q)), away, onto(b(Q))], NO_LIVELOCK),
+        (FallsWithItsLine, [onto(a(Q)), away, onto(b(Q))], NO_LIVELOCK),
+        (PassesNobodyOver, [onto(c(P)), Exchange(b(Q), c(P)).into(), onto(b(Q))], NO_LIVELOCK),
+        (StaysFirstForEver, [onto(c(P)), onto(c(P)), onto(a(P))], NO_LIVELOCK),
         (TrustsForecast, [onto(c(P)), onto(c(P)), onto(a(P))], LINEARIZABLE),
     ] {
         breaks(flaw, without_faults(programs), promise);

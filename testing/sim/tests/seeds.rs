@@ -48,6 +48,7 @@ const RARE_PATHS: &[&str] = &[
     "client.transactions_aborted",
     "client.transactions_queued",
     "client.transactions_retried",
+    "client.victims_changed",
     "disk.empty",
     "disk.rollback",
     "leases.failovers",

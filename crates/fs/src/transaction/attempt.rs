@@ -1,5 +1,7 @@
 //! One attempt at a transaction: who votes, in which order, and what their answers add up to.
 
+mod place;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
@@ -9,13 +11,13 @@ use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
 
 use super::abandoned::{far_decider, resolve, resolve_after_outage, show};
-use super::lines::{Spot, Turn};
+use super::lines::Turn;
 use super::{FarVotes, Lessons, Transaction, ancestry};
-use crate::inode::{Decider, Intent, Kind, Role};
+use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
 use crate::ops::{
-    Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Made, Move, Outcome, Peek, RecallLeases,
-    Resolve, ResolveNow, SetName, Touch, Unlink, Vote,
+    Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Made, Move, Outcome, RecallLeases, Resolve,
+    ResolveNow, SetName, Touch, Unlink, Vote,
 };
 use crate::pointer::Pointer;
 use crate::{Client, Conflict, Error, Locking, LogError, Result, placement};
@@ -41,11 +43,12 @@ pub(super) struct Attempt<'a> {
     deciders: Vec<Decider>,
     /// The lock term of a new inode that decides.
     term: Option<TermId>,
-    /// An errand's turn, if it may take a place, and then that place.
+    /// An errand's turn, if it may take a place.
     turn: Option<&'a Turn<'a>>,
-    spot: Option<Spot<'a>>,
     /// The inodes that may have an intent.
     laid: BTreeSet<InodeId>,
+    /// Besides those, the files that have voted as victims and have turned out to be none (rule 7).
+    spared: BTreeSet<InodeId>,
     /// A birth that this attempt has stopped waiting for.
     slow_birth: Option<RemoteHandle<Result<()>>>,
     began_at: Instant,
@@ -68,7 +71,7 @@ impl<'a> Attempt<'a> {
         client.coordinator().under_way.lock().insert(tx);
         let slot = client.coordinator().vote_slots.lock().take(client);
         let turn = turn.filter(|turn| turn.is_shared() && transaction.takes_any_victim);
-        let (parts, deciders, laid) = Default::default();
+        let (parts, deciders, laid, spared) = Default::default();
         Self {
             client,
             transaction,
@@ -80,8 +83,8 @@ impl<'a> Attempt<'a> {
             deciders,
             term: None,
             turn,
-            spot: None,
             laid,
+            spared,
             slow_birth: None,
             began_at: client.now(),
             has_committed: false,
@@ -89,12 +92,12 @@ impl<'a> Attempt<'a> {
     }
 
     pub(super) async fn run(mut self) -> Result<()> {
+        if let Some(turn) = self.turn {
+            self.guess_victim(turn).await;
+        }
         self.find_parts();
         let outcome = self.collect_votes().await;
         self.has_committed = outcome.is_ok();
-        if let Some(mut spot) = self.spot.take() {
-            spot.has_committed = self.has_committed;
-        }
         self.client.coordinator().under_way.lock().remove(&self.tx);
         let is_in_doubt = unless_planted!(
             outcome.as_ref().is_err_and(Error::is_unknown),
@@ -214,10 +217,6 @@ impl<'a> Attempt<'a> {
             return self.ask_both(second).await;
         }
         let mut first = Vec::from_iter(self.parts.keys().copied().filter(|inode| *inode != self.directory()));
-        // The victim is only a guess until the attempt has its place. That is worth a vote if it saves a step, and will probably hold.
-        if self.turn.is_some_and(|turn| self.transaction.source.is_none() || !turn.is_alone()) {
-            first.retain(|inode| self.transaction.target.1.from.is_none_or(|guess| guess.inode != *inode));
-        }
         match (&self.transaction.arrival, &first[..]) {
             (_, []) => {}
             (Some(Edit::Birth(_)), &[new]) if new.set() != self.directory().set() => {
@@ -233,57 +232,10 @@ impl<'a> Attempt<'a> {
         if is_planted!("transaction-11-walk-before-the-moved-directory-has-voted") {
             self.ask_first(&first).await?;
         }
-        let Some(turn) = self.turn else { return self.ask_directory().await };
-        self.take_place(turn).await?;
-        // Most likely somebody has changed the name past the line, which says nothing of this call's chances.
-        let is_outdated = |error: &Error| *error == Error::Conflict(Conflict::Outdated);
-        self.ask_directory()
-            .await
-            .map_err(|it| if is_outdated(&it) { Error::Conflict(Conflict::Aborted) } else { it })
-    }
-
-    /// Learns the victim from the line, has that vote, and waits until the place ahead has asked the directory (rule 9).
-    async fn take_place(&mut self, turn: &'a Turn<'a>) -> Result<()> {
-        let (SetName { name, from: guess, to }, ahead) = (self.transaction.target.1.clone(), turn.last());
-        // With any other victim the call has more to decide than which file loses a link.
-        let is_fit = |victim: Option<DirEntry>| {
-            let is_victim = |entry: Option<DirEntry>| entry.map(|it| it.inode) == victim.map(|it| it.inode);
-            victim == guess
-                || !(is_victim(to) || is_victim(guess) || victim.is_some_and(|it| it.kind == Kind::Directory))
-        };
-        if let Some(ahead) = ahead.as_ref().filter(|ahead| !is_fit(ahead.to)) {
-            _ = ahead.has_asked.clone().await;
-            return Err(Error::Conflict(Conflict::Outdated));
+        match self.turn {
+            Some(turn) => self.decide_in_line(turn).await,
+            None => self.ask_directory().await,
         }
-        self.spot = Some(turn.join(self.tx, to));
-        let victim = match &ahead {
-            Some(ahead) => ahead.to,
-            None => self.client.apply(self.directory(), Peek(name)).await?,
-        };
-        if !is_fit(victim) {
-            return Err(Error::Conflict(Conflict::Outdated));
-        }
-        if victim != guess {
-            if let Some(guess) = guess.filter(|guess| self.laid.remove(&guess.inode)) {
-                let (client, tx) = (self.client.clone(), self.tx);
-                self.client.spawn(async move {
-                    _ = client.apply(guess.inode, Resolve { tx, committed: false }).await
-                });
-            }
-            self.transaction.target.1.from = victim;
-            self.find_parts();
-            self.check_parts()?;
-        }
-        if let Some(victim) = victim.filter(|victim| !self.laid.contains(&victim.inode)) {
-            // The victim is only a forecast, so its refusal may be beside the point.
-            let refused = |error: Error| {
-                if error.may_be_outdated() { Error::Conflict(Conflict::Outdated) } else { error }
-            };
-            self.ask_first(&[victim.inode]).await.map_err(refused)?;
-        }
-        let Some(ahead) = ahead else { return Ok(()) };
-        self.client.count(|stats| stats.transactions_queued += 1);
-        ahead.has_asked.await.map_err(|_| Error::Conflict(Conflict::Aborted))
     }
 
     /// Rule 11.
@@ -445,15 +397,7 @@ impl<'a> Attempt<'a> {
             self.deciders[0].seen =
                 self.deciders[0].seen.max(self.client.seen(self.directory()).unwrap_or(0));
         }
-        let mut spot = self.spot.take();
-        let answer = {
-            // The vote joins the directory's queue at its first poll.
-            let mut vote = pin!(self.ask(self.directory()));
-            let early = (&mut vote).now_or_never();
-            spot.iter_mut().for_each(Spot::note_asked);
-            if let Some(answer) = early { answer } else { vote.await }
-        };
-        self.spot = spot;
+        let answer = self.ask(self.directory()).await;
         match answer {
             Ok(()) => _ = self.laid.remove(&self.directory()),
             _ => self.note_answer(self.directory(), &answer),
@@ -577,6 +521,7 @@ impl<'a> Attempt<'a> {
     fn resolve_later(&mut self, committed: Option<bool>) {
         let slow_birth = OptionFuture::from(self.slow_birth.take());
         let (client, laid, intent) = (self.marking(), self.laid.clone(), self.intent(Vec::new()));
+        let spared = std::mem::take(&mut self.spared);
         self.client.spawn(async move {
             slow_birth.await;
             let is_resolved = match committed {
@@ -584,10 +529,14 @@ impl<'a> Attempt<'a> {
                     if is_planted!("transaction-05-use-a-slot-again-too-soon") {
                         client.coordinator().vote_slots.lock().free(intent.slot);
                     }
-                    resolve(&client, intent.tx, laid.iter().copied(), committed).await.is_ok()
+                    let resolves = [(&laid, committed), (&spared, false)].map(|(inodes, verdict)| {
+                        resolve(&client, intent.tx, inodes.iter().copied(), verdict)
+                    });
+                    join_all(resolves).await.iter().all(Result::is_ok)
                 }
                 None => false,
             };
+            let laid = &laid | &spared;
             // A later record in the slot would make a far voter suspect that its set has lost a resolve.
             let is_far = laid.iter().any(|inode| far_decider(&intent, *inode).is_some());
             if is_resolved || committed == Some(false) && !is_far {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::{Either, join, select};
+use futures::future::{Either, join, select, try_join_all};
 use futures::lock::Mutex;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::Forward;
@@ -17,21 +17,48 @@ use super::{Change, Lessons, Place, Stamina, attempt_until_done};
 use crate::identity::Permissions;
 use crate::inode::InodeState;
 use crate::item::entry_key;
-use crate::ops::{Hold, LOCKED_MAX, Made, Op, Output, Peek, Request, RunErrand};
+use crate::ops::{Hold, LOCKED_MAX, Made, Op, Output, Peek, Request, RunErrand, StatAccess};
 use crate::permission::Check;
 use crate::{Client, Conflict, Error, Result, Rights};
 
 const HANDED_BACK: Error = Error::Conflict(Conflict::HandedBack);
 
-/// A directory counts as crowded until this client has left it alone for so long.
-const CROWDED_FOR: Duration = Duration::from_secs(60);
+/// A client that has been too slow in a directory tries again once it has changed nothing there for so long.
+const LEFT_TO_HOME_FOR: Duration = Duration::from_secs(60);
 
-pub(super) fn is_crowded(client: &Client, dir: InodeId) -> bool {
-    let (now, crowded) = (client.now(), &mut *client.coordinator().crowded.lock());
-    while crowded.front().is_some_and(|(_, used_at)| now - *used_at >= CROWDED_FOR) {
-        crowded.pop_front();
+/// Whether a client should make the first attempt at a change itself. That takes fewer syncs, unless others want the `target` too.
+///
+/// A home leases no name that another client has just changed. So the lookup, which any attempt needs, tells of those others.
+pub(super) async fn is_worth_driving(
+    client: &Client,
+    target @ (dir, name): &Place,
+    names: &[Place],
+    dirs: &[InodeId],
+) -> Result<bool> {
+    if client.would_lead(*dir) || may_send(client, dirs).is_none() {
+        return Ok(true);
     }
-    crowded.contains_key(&dir)
+    if is_left_to_home(client, *dir) && !dirs.iter().any(|dir| client.would_lead(*dir)) {
+        client.note_crowd(*dir);
+        return Ok(false);
+    }
+    let hints = &client.coordinator().hints;
+    if !hints.has(target, client.now()) {
+        if names.is_empty() {
+            return Ok(true);
+        }
+        let found = try_join_all(names.iter().map(|(dir, name)| client.entry(*dir, name))).await?;
+        names.iter().zip(found).for_each(|((dir, name), entry)| hints.note(*dir, name, entry, client.now()));
+    }
+    Ok(client.has_item(*dir, &entry_key(name)))
+}
+
+fn is_left_to_home(client: &Client, dir: InodeId) -> bool {
+    let (now, dirs) = (client.now(), &mut *client.coordinator().left_to_homes.lock());
+    while dirs.front().is_some_and(|(_, used_at)| now - *used_at >= LEFT_TO_HOME_FOR) {
+        dirs.pop_front();
+    }
+    dirs.contains_key(&dir)
 }
 
 /// If a change in these directories may go to a home, the inodes on which this client has file locks.
@@ -92,10 +119,10 @@ struct Open {
 }
 
 impl Client {
-    /// Has this client leave the changes of a directory's names to its home, as it does once it has lost a race there.
+    /// Has this client send every change of a directory's names as an errand, as it does once it has been too slow there.
     pub fn note_crowd(&self, dir: InodeId) {
         let now = self.now();
-        self.coordinator().crowded.lock().insert(dir, now);
+        self.coordinator().left_to_homes.lock().insert(dir, now);
     }
 
     /// Runs another client's `request`, which may be an errand. The answer goes out on `link`.
@@ -130,20 +157,23 @@ async fn drive(home: &Client, dir: InodeId, order: RunErrand) -> Result<()> {
     let RunErrand { name, change, rank, hints, locked: _ } = order;
     let target = &(dir, name);
     let names = change.names(target);
-    let access = home.access(dir).await.map_err(Error::not_found_if_gone)?;
+    let access = home.guess(dir, StatAccess).await.map_err(Error::not_found_if_gone)?;
     let check =
         Check { caller: home.identity(), file: Permissions::of(dir, &access.attrs), lists: &access.lists };
     let is_sticky = check.is_restricted_by_sticky_bit();
-    // A call that is going to be refused must not get a place, since all behind it would lose theirs.
+    // A call that is going to be refused must not get a place, since all behind it would have to ask again.
     let is_permitted = check.access(Rights::WRITE | Rights::EXECUTE).is_ok();
     if !is_permitted && change.takes_any_victim() && names.len() == 1 {
         home.apply(dir, Peek(target.1.clone())).await.map_err(Error::not_found_if_gone)?;
     }
-    let shares = change.takes_any_victim() && is_permitted && !is_sticky;
+    let shares = change.takes_any_victim() && is_permitted;
     let sticky = is_sticky.then_some(dir).into_iter().collect();
     let lessons = Lessons { rank, sticky, turns_at: Some((target.clone(), shares)), ..Lessons::default() };
     let plan = async |entries| {
-        if names.is_empty() && home.entry(dir, &target.1).await?.is_some() {
+        if names.is_empty()
+            && home.guess(dir, Peek(target.1.clone())).await != Ok(None)
+            && home.entry(dir, &target.1).await?.is_some()
+        {
             return Err(Error::Exists);
         }
         change.clone().plan(home, target, entries).await
@@ -155,20 +185,25 @@ async fn drive(home: &Client, dir: InodeId, order: RunErrand) -> Result<()> {
 }
 
 impl Errand {
-    /// Fails if the errand is over, or has waited so long for its first turn that an attempt would probably be in vain.
+    /// Fails if the errand has so little time left that its first attempt, or any further vote, would probably be in vain. The
+    /// first place in a line is its oldest. If each in turn held the others up until its own deadline, none would ever commit.
     pub(super) fn check_time(&self, now: Instant) -> Result<()> {
-        let has_begun = self.has_begun.load(Ordering::Relaxed);
-        if now >= self.deadline || !has_begun && now - self.arrived_at > self.deadline - now {
+        if self.is_late(now) {
             return Err(HANDED_BACK);
         }
         self.has_begun.store(true, Ordering::Relaxed);
         Ok(())
     }
 
-    /// Fails unless the home may have these inodes vote.
+    fn is_late(&self, now: Instant) -> bool {
+        let parts = if self.has_begun.load(Ordering::Relaxed) { 4 } else { 2 };
+        self.deadline - now <= (self.deadline - self.arrived_at) / parts
+    }
+
+    /// Fails unless the home may have these inodes vote now.
     pub(super) fn check_parts(&self, home: &Client, mut parts: impl Iterator<Item = InodeId>) -> Result<()> {
         let is_fit = |inode| takes_changes(home, inode) && !self.locked.contains(&inode);
-        if parts.all(is_fit) { Ok(()) } else { Err(HANDED_BACK) }
+        if parts.all(is_fit) { self.check_time(home.now()) } else { Err(HANDED_BACK) }
     }
 
     /// Runs the anchor's vote in the mount's name (rule 16).
@@ -203,6 +238,10 @@ impl Errand {
             (None, Ok(())) => {}
             (None, _) if request.is_in_doubt() => {}
             (None, Err(Error::Conflict(Conflict::HandedBack))) if !self.has_begun.load(Ordering::Relaxed) => {
+            }
+            // The mount could do no better in a crowd, and would disturb it.
+            (None, Err(HANDED_BACK | Error::Log(LogError::Stalled(_)))) if self.is_late(home.now()) => {
+                request.answer(Err(Error::Conflict(Conflict::Aborted)), None)
             }
             (None, Err(Error::Log(_) | Error::TooManyRetries(_))) => request.answer(Err(HANDED_BACK), None),
             (None, Err(error)) => request.answer(Err(error), None),

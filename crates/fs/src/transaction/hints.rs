@@ -39,6 +39,12 @@ impl Hints {
         self.0.lock()[hash as usize % HINTS] = Some(Hint { hash, entry, at: now });
     }
 
+    /// Whether a name has just been looked up.
+    pub(super) fn has(&self, (dir, name): &Place, now: Instant) -> bool {
+        let hash = hash(*dir, name);
+        self.0.lock()[hash as usize % HINTS].is_some_and(|it| it.hash == hash && now - it.at < HINT_USED_FOR)
+    }
+
     /// What all the `names` were found to lead to. The hints are used up, since those names are about to change.
     ///
     /// A hint of an inode that cannot be written is no use: the call would fail for an inode that it may not involve.

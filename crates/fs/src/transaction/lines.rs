@@ -1,24 +1,24 @@
 //! The order in which a home runs the attempts of a directory's errands (rules 9 and 10). No answer rests on it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::task::{Poll, Waker};
 
-use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::Shared;
 use parking_lot::Mutex;
+use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::{InodeId, OpId};
 
 use super::Place;
 use crate::item::{DirEntry, Name};
 
 /// How many attempts run in one directory at once. This also bounds the intents that they leave in a source's log entries.
 const ROOM: u32 = 256;
-/// How much of its name's room an attempt takes if it shares the name. One popular name thus leaves half the directory's.
-const SHARE: u32 = 2;
 
 /// A name, or its whole directory.
 type Key = (InodeId, Option<Name>);
+/// What a name leads to.
+pub(super) type Entry = Option<DirEntry>;
 
 #[derive(Default)]
 pub(super) struct Lines(Mutex<HashMap<Key, Line>>);
@@ -28,17 +28,20 @@ struct Line {
     /// The room that the running attempts take.
     taken: u32,
     waiting: VecDeque<(u32, oneshot::Sender<()>)>,
-    places: VecDeque<Forecast>,
+    /// Where the attempt that has begun last is pointing the name.
+    newest: Option<Entry>,
+    places: BTreeMap<u64, Standing>,
+    /// Numbers the places, and their requests to the directory.
+    count: u64,
 }
 
-/// What a place tells the one behind it.
-#[derive(Clone)]
-pub(super) struct Forecast {
-    tx: OpId,
-    /// What the name will lead to.
-    pub(super) to: Option<DirEntry>,
-    /// Gives `Ok` once the attempt has asked the directory, and an error if it never will.
-    pub(super) has_asked: Shared<oneshot::Receiver<()>>,
+struct Standing {
+    /// What the name will lead to before this attempt. Only the first place may not know.
+    forecast: Option<Entry>,
+    to: Entry,
+    /// The number of its request to the directory, while that is unanswered.
+    request: Option<u64>,
+    waker: Option<Waker>,
 }
 
 /// An attempt's right to run.
@@ -53,18 +56,17 @@ struct Room<'a> {
     size: u32,
 }
 
-/// An attempt's place in the line for its name. Unless that attempt has committed, those behind it go when this is dropped.
+/// An attempt's place in the line for its name. Its methods give `None` once it has been passed over.
 pub(super) struct Spot<'a> {
     room: &'a Room<'a>,
-    tx: OpId,
-    asked: Option<oneshot::Sender<()>>,
+    number: u64,
     pub(super) has_committed: bool,
 }
 
 impl Lines {
     /// Waits for an attempt's turn, in the order of arrival. Unless it `shares` the name, it has that to itself.
     pub(super) async fn await_turn(&self, (dir, name): &Place, shares: bool) -> Turn<'_> {
-        let name = self.enter((*dir, Some(name.clone())), if shares { SHARE } else { ROOM }).await;
+        let name = self.enter((*dir, Some(name.clone())), if shares { 1 } else { ROOM }).await;
         Turn { name, _directory: self.enter((*dir, None), 1).await }
     }
 
@@ -80,6 +82,9 @@ impl Lines {
         let lines = &mut *self.0.lock();
         let line = lines.entry(key.clone()).or_default();
         let result = change(line);
+        if line.taken == 0 {
+            line.newest = None;
+        }
         while let Some((size, admit)) = line.waiting.pop_front_if(|(size, _)| line.taken + *size <= ROOM) {
             line.taken += admit.send(()).map_or(0, |()| size);
         }
@@ -87,6 +92,27 @@ impl Lines {
             lines.remove(key);
         }
         result
+    }
+}
+
+impl Line {
+    fn ahead_of(&self, number: u64) -> Option<(&u64, &Standing)> {
+        self.places.range(..number).next_back()
+    }
+
+    fn wake_behind(&mut self, number: u64) -> Option<&mut Standing> {
+        let (_, behind) = self.places.range_mut(number + 1..).next()?;
+        behind.waker.take().into_iter().for_each(Waker::wake);
+        Some(behind)
+    }
+
+    /// A place that has not committed leaves its victim to the one behind it. No other forecast changes.
+    fn leave(&mut self, number: u64, has_committed: bool) {
+        if let Some(left) = self.places.remove(&number)
+            && let Some(behind) = self.wake_behind(number).filter(|_| !has_committed)
+        {
+            behind.forecast = left.forecast;
+        }
     }
 }
 
@@ -104,38 +130,82 @@ impl Drop for Room<'_> {
 
 impl Turn<'_> {
     pub(super) fn is_shared(&self) -> bool {
-        self.name.size == SHARE
+        self.name.size < ROOM
     }
 
-    /// Whether no other attempt is running on the name.
-    pub(super) fn is_alone(&self) -> bool {
-        self.name.with(|line| line.taken == self.name.size)
+    /// Notes an attempt that is beginning to point the name `to` an entry, and gives the same of the one that began before it.
+    pub(super) fn announce(&self, to: Entry) -> Option<Entry> {
+        self.name.with(|line| line.newest.replace(to))
     }
 
-    pub(super) fn last(&self) -> Option<Forecast> {
-        self.name.with(|line| line.places.back().cloned())
-    }
-
-    /// Takes the last place, for an attempt that points the name `to` an entry.
-    pub(super) fn join(&self, tx: OpId, to: Option<DirEntry>) -> Spot<'_> {
-        let (asked, has_asked) = oneshot::channel();
-        self.name.with(|line| line.places.push_back(Forecast { tx, to, has_asked: has_asked.shared() }));
-        Spot { room: &self.name, tx, asked: Some(asked), has_committed: false }
+    /// Takes the last place.
+    pub(super) fn join(&self, to: Entry) -> Spot<'_> {
+        let number = self.name.with(|line| {
+            line.count += 1;
+            let forecast = line.places.last_key_value().map(|(_, last)| last.to);
+            line.places.insert(line.count, Standing { forecast, to, request: None, waker: None });
+            line.count
+        });
+        Spot { room: &self.name, number, has_committed: false }
     }
 }
 
 impl Spot<'_> {
-    pub(super) fn note_asked(&mut self) {
-        self.asked.take().map(|asked| asked.send(()));
+    pub(super) fn is_first(&self) -> bool {
+        self.room.with(|line| line.ahead_of(self.number).is_none())
+    }
+
+    /// The victim, if the line knows it.
+    pub(super) fn forecast(&self) -> Option<Entry> {
+        self.room.with(|line| line.places.get(&self.number)?.forecast)
+    }
+
+    /// Tells the first place what the name leads to.
+    pub(super) fn note_found(&self, found: Entry) -> Entry {
+        self.room.with(|line| line.places.get_mut(&self.number).map(|own| own.forecast = Some(found)));
+        found
+    }
+
+    /// Waits until the place ahead has asked the directory, and then this one must ask before its task waits again. But it gives
+    /// `false` as soon as the forecast is another than `victim`.
+    pub(super) async fn await_asking(&self, victim: Entry) -> Option<bool> {
+        let poll = |line: &mut Line, waker: &Waker| {
+            let must_wait = line.ahead_of(self.number).is_some_and(|(_, ahead)| ahead.request.is_none());
+            let Some(own) = line.places.get_mut(&self.number) else { return Poll::Ready(None) };
+            if own.forecast != Some(victim) {
+                return Poll::Ready(Some(false));
+            } else if must_wait {
+                own.waker = Some(waker.clone());
+                return Poll::Pending;
+            }
+            line.count += 1;
+            own.request = Some(line.count);
+            line.wake_behind(self.number);
+            Poll::Ready(Some(true))
+        };
+        poll_fn(|context| self.room.with(|line| poll(line, context.waker()))).await
+    }
+
+    /// Notes that the directory has found the vote outdated which named this `victim`. Gives whether no other place is to blame.
+    ///
+    /// The directory answers in order. So an earlier request that is still unanswered is waiting for an intent on its source, whose
+    /// transaction may be waiting for this one. That place is passed over.
+    pub(super) fn note_outdated(&self, victim: Entry) -> Option<bool> {
+        self.room.with(|line| {
+            let request = line.places.get_mut(&self.number)?.request.take();
+            if let Some((&ahead, standing)) = line.ahead_of(self.number) {
+                if standing.request.is_some() && standing.request < request {
+                    line.leave(ahead, false);
+                }
+                return Some(false);
+            }
+            Some(line.places.get_mut(&self.number)?.forecast.take_if(|it| *it == victim).is_some())
+        })
     }
 }
 
 impl Drop for Spot<'_> {
     fn drop(&mut self) {
-        self.room.with(|Line { places, .. }| match places.iter().position(|place| place.tx == self.tx) {
-            Some(own) if self.has_committed => drop(places.drain(..=own)),
-            Some(own) => places.truncate(own),
-            None => {}
-        });
+        self.room.with(|line| line.leave(self.number, self.has_committed));
     }
 }

@@ -265,6 +265,11 @@ impl<S: StateMachine> Inode<S> {
         self.is_ours() || self.is_leased_whole()
     }
 
+    /// The same for an item.
+    pub(crate) fn has_item(&self, key: &Key) -> bool {
+        self.is_cached() || self.leases.as_ref().is_some_and(|leases| leases.items.contains_key(key))
+    }
+
     /// Whether no other client can write unnoticed in the time that a new reference may take to reach the servers.
     pub(crate) fn is_covered(&mut self, cx: &Context) -> bool {
         let lasts = |leases: &Leases<S>| {

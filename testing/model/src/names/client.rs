@@ -12,8 +12,6 @@ use crate::set::Set;
 
 /// Where ranks rise for ever, the most by which one may lead the lowest, so that the states are finite.
 const LEAD_MAX: u8 = 4;
-/// Any limit will do.
-const TIMES_QUEUED_MAX: u8 = 2;
 
 impl Names {
     pub(super) fn client_steps(&self, state: &State, client: usize, next: &mut Next<State>) {
@@ -80,11 +78,14 @@ impl Names {
 
     fn begin(&self, state: &mut State, client: usize, entries: [Option<Id>; 2], are_hints: bool) {
         self.count_attempt(state, client);
-        let is_alone = self.queue(state, client).next().is_none();
+        let mut plan = self.plan(client, entries, !state.clients[client].shuns_queue);
+        if let Some(attempt) = plan.as_mut().ok().filter(|it| it.queueing == Queueing::Later) {
+            self.guess_victim(state, client, attempt);
+        }
         let this = &mut state.clients[client];
         this.allowed = this.allowed.union(state.truth.outcomes(self.call(client)));
         (this.looked_up, this.awaits, this.awaits_hold) = ((!are_hints).then_some(entries), None, None);
-        match self.plan(client, entries, this.times_queued < TIMES_QUEUED_MAX, is_alone) {
+        match plan {
             Ok(attempt) => {
                 (this.stage, this.attempt) = (Stage::Voting, attempt);
                 match self.flaw {
@@ -114,13 +115,12 @@ impl Names {
         }
     }
 
-    /// Works out each inode's edits, and who decides. An errand guesses its victim only if it `is_alone` on its name.
+    /// Works out each inode's edits, and who decides.
     fn plan(
         &self,
         client: usize,
         [found, moved]: [Option<Id>; 2],
         may_queue: bool,
-        is_alone: bool,
     ) -> Result<Attempt, Outcome> {
         let (call, mut attempt) = (self.call(client), Attempt::default());
         let (at_target, at_source) = match (call, found, moved) {
@@ -159,7 +159,6 @@ impl Names {
         for (_, from, to) in changes.into_iter().flatten() {
             let Some(inode) = from.filter(|_| from != to) else { continue };
             match changes.into_iter().flatten().find(|(_, _, to)| *to == from) {
-                None if attempt.queueing == Queueing::Later && !is_alone => {}
                 None => add_edit(&mut attempt, inode, Edit::Unlink),
                 Some((Name(parent, _), ..)) if inode.is_directory() => {
                     add_edit(&mut attempt, inode, Edit::Move(parent))
@@ -248,7 +247,9 @@ impl Names {
             _ => None,
         });
         if let Some(refusal) = refusals.min_by_key(|refusal| matches!(refusal, Refusal::Error(_))) {
-            self.abort(state, client, refusal);
+            if !(directory.ballot == Ballot::Refused(Refusal::Outdated) && self.keeps_place(state, client)) {
+                self.abort(state, client, refusal);
+            }
         } else if parts().any(|part| part.is_unheard) {
             // Rule 4.
             if directory.is_unheard && !self.has(Flaw::ErrandGoesOnInDoubt) {
@@ -435,6 +436,8 @@ impl Names {
             return end_attempt(state, client, false, Stage::Returned);
         }
         end_attempt(state, client, false, Stage::Retrying(None));
+        let this = &mut state.clients[client];
+        this.shuns_queue |= refusal != Refusal::Conflict && this.attempt.queueing != Queueing::Never;
         let looks_up = self.call(client).arrival(client).is_none();
         if self.programs[client].holds && refusal != Refusal::Conflict {
             let this = &mut state.clients[client];
@@ -470,8 +473,8 @@ fn succeed(state: &mut State, client: usize) {
 
 /// The client sends its resolves, and does not wait for them.
 fn end_attempt(state: &mut State, client: usize, committed: bool, then: Stage) {
-    for part in state.clients[client].attempt.parts.iter_mut().filter(|part| !part.is_wrong_guess) {
-        part.verdicts[usize::from(committed)] = true;
+    for part in state.clients[client].attempt.parts.iter_mut() {
+        part.verdicts[usize::from(committed && !part.is_wrong_guess)] = true;
     }
     state.clients[client].stage = then;
 }

@@ -63,8 +63,12 @@ pub enum Flaw {
     AwaitsOutcomeAhead,
     /// An errand that can do nothing with the forecast keeps its intents while it waits for the queue to empty.
     AwaitsEmptyQueue,
-    /// An errand takes a new place however many it has lost. So the oldest call can always be behind one that fails.
-    QueuesForEver,
+    /// The errands behind one that fails lose their places. So the oldest call can always be behind one that fails.
+    FallsWithItsLine,
+    /// An errand stays behind one whose vote is waiting at the directory.
+    PassesNobodyOver,
+    /// An errand keeps the first place however often its vote is outdated.
+    StaysFirstForEver,
     /// A link ranks like any transaction, and not below all. So a victim's vote can wait for a link that waits itself.
     LinkHasARank,
     /// The deciding vote of an errand that has a place checks nothing.

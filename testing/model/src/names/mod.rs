@@ -221,7 +221,7 @@ impl Names {
                 Stage::Returned | Stage::Dead => {
                     (this.allowed, this.looked_up, this.awaits) = (Set::default(), None, None);
                     this.attempts *= u8::from(this.attempt.has_remains());
-                    (this.awaits_hold, this.times_queued) = (None, 0);
+                    (this.awaits_hold, this.shuns_queue) = (None, false);
                     state.set_hold(client, None);
                 }
                 _ => this.allowed = this.allowed.union(state.truth.outcomes(self.call(client))),

@@ -103,7 +103,7 @@ pub(super) enum Waits {
 pub(super) enum Queueing {
     #[default]
     Never,
-    /// It has at most guessed its victim.
+    /// It has only guessed its victim.
     Later,
     /// It has a place, with so many ahead of it.
     At(u8),
@@ -168,6 +168,10 @@ pub(super) struct Attempt {
     pub(super) parts: [Part; PARTS],
     pub(super) deciders: Set,
     pub(super) queueing: Queueing,
+    /// What its place says that the target will lead to before it.
+    pub(super) forecast: Option<Option<Id>>,
+    /// How often its vote has been outdated in the first place.
+    pub(super) races: u8,
     /// The directory has cleared its vote slots since the attempt began, and shows it.
     pub(super) is_pruned: bool,
     /// The parts that have ever voted. No rule may look at this or at the next field.
@@ -231,8 +235,8 @@ pub(super) struct Client {
     pub(super) hold: Option<u8>,
     /// The client whose hold has refused it. That hold must go before the next attempt.
     pub(super) awaits_hold: Option<u8>,
-    /// How many of its attempts have gone to a queue.
-    pub(super) times_queued: u8,
+    /// It has found no use in a place.
+    pub(super) shuns_queue: bool,
     /// If a home runs the call, how things stand between the mount and the directory.
     pub(super) request: Request,
     /// What the reference could have returned at some moment of the call. No rule may look at this.

@@ -234,3 +234,57 @@ fn forty_mounts_take_one_lock_file_in_turn_within_a_second() {
     println!("all had had their turns after {took:.0?}");
     assert!(took < SECOND);
 }
+
+/// Six hundred programs on mounts that are 10 to 50 ms from the servers publish under one name, with the lookups that a kernel makes.
+/// Gives how many publishes end in the third and fourth seconds, and the slowest of all. `each_turn` comes every 40 ms.
+fn publish_from_afar(sets: usize, each_turn: impl Fn(&mut Farm, InodeId)) -> (usize, Duration) {
+    let mut farm = Farm::slower_with(0, |plan| Plan { sets, network_micros: 3000, ..plan });
+    let ((drafts, _), (dir, _)) = farm.make(async move |client| {
+        Ok((
+            filled_directory(&client, "drafts", SetId(sets as u16 - 1)).await?,
+            filled_directory(&client, "published", SetId(0)).await?,
+        ))
+    });
+    let delay = |millis| Some(Flaw::Delay(MILLISECOND * millis));
+    (0..sets * SET_SIZE).for_each(|server| farm.world.network.set_flaw(server, delay(4)));
+    let mounts = farm.mounts(100);
+    (3..43).cycle().zip(&mounts).for_each(|(far, mount)| farm.world.network.set_flaw(*mount, delay(far)));
+    let programs = Vec::from_iter(mounts.repeat(6).into_iter().enumerate().map(|(index, mount)| {
+        farm.repeat(mount, SECOND / 4, move |client| async move {
+            let draft = Bytes::from(index.to_string());
+            create(&client, drafts, draft.clone(), Kind::File).await?;
+            client.entry(drafts, &draft).await.and(client.entry(dir, &NAME).await)?;
+            client.rename(drafts, draft, dir, NAME, Rename::Replace).await
+        })
+    }));
+    let mut run = || {
+        for _ in 0..50 {
+            let end = farm.world.now() + 40 * MILLISECOND;
+            each_turn(&mut farm, dir);
+            farm.pass(end - farm.world.now());
+        }
+        Vec::from_iter(programs.iter().flat_map(Program::times))
+    };
+    let (first, later) = (run(), run());
+    let (rate, slowest) = (later.len() / 2, first.into_iter().chain(later).max().unwrap_or_default());
+    println!("{rate} publishes a second with {sets} sets, and the slowest took {slowest:.0?}");
+    (rate, slowest)
+}
+
+#[test]
+fn six_hundred_far_publishers_of_one_name_get_the_rate_of_the_peak() {
+    for sets in [1, 2] {
+        let (rate, slowest) = publish_from_afar(sets, |_, _| {});
+        assert!(rate >= 500 && slowest < 2 * SECOND);
+    }
+}
+
+#[test]
+fn they_get_it_too_from_a_home_that_runs_a_quarter_of_the_time() {
+    let (rate, slowest) = publish_from_afar(2, |farm, dir| {
+        farm.world.pause(home_of(dir));
+        farm.pass(30 * MILLISECOND);
+        farm.world.resume(home_of(dir));
+    });
+    assert!(rate >= 500 && slowest < 3 * SECOND);
+}

@@ -51,7 +51,7 @@ impl Run {
             if self.rng.bool() {
                 self.work_alone()?;
             }
-            // The others send errands only once they have lost a race.
+            // The others send errands only for names that they find contended.
             for node in self.world.servers()..self.world.nodes() {
                 if let Some(client) = self.world.client(node).filter(|_| !self.rng.one_in(4)) {
                     self.workload.known[..3].iter().for_each(|dir| client.note_crowd(dir.inode));

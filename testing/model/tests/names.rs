@@ -155,7 +155,7 @@ fn every_rule_about_the_queue_is_needed() {
             NO_DEADLOCK,
         ),
         (FallsWithItsLine, [onto(a(Q)), away, onto(b(Q))], NO_LIVELOCK),
-        (PassesNobodyOver, [onto(c(P)), Exchange(b(Q), c(P)).into(), onto(b(Q))], NO_LIVELOCK),
+        (PassesNobodyOver, [onto(c(P)), onto(b(Q)), Rename(c(P), b(Q)).into()], NO_LIVELOCK),
         (StaysFirstForEver, [onto(c(P)), onto(c(P)), onto(a(P))], NO_LIVELOCK),
         (TrustsForecast, [onto(c(P)), onto(c(P)), onto(a(P))], LINEARIZABLE),
     ] {

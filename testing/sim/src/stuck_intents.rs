@@ -8,7 +8,7 @@ use bytes::Bytes;
 use sixfold_fs::inode::{Attrs, Decider, FileLock, FileLockOwner, Intent, Kind, Life, Role};
 use sixfold_fs::item::{DirEntry, vote_slot_key};
 use sixfold_fs::ops::{SetAttrs, SetName, Touch, Vote};
-use sixfold_fs::{Client, Error, InodeState, LogError, Rename};
+use sixfold_fs::{Client, Error, InodeState, Locking, LogError, Rename};
 use sixfold_protocol::entry::Change;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime, access};
 
@@ -141,6 +141,27 @@ fn a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over() {
     farm.pass(3 * SECOND);
     let lookup = farm.start(reader, async |client| client.entry(ROOT, &"file".into()).await.map(drop));
     assert_eq!(farm.wait(lookup, SECOND / 10), Some(Ok(())));
+}
+
+/// The mount's lookup is outdated, so it holds its names. The outage begins before the ends of those holds are stored.
+#[test]
+fn a_client_drops_its_own_holds_as_soon_as_the_outage_is_over() {
+    let mut farm = Farm::slower(0);
+    let (mount, other) = (farm.world.add_node(None, Locking::Eager), farm.idle_mount());
+    farm.create(other, ROOT, "file", new(Kind::File));
+    farm.call(mount, async |client| client.lookup(ROOT, "file".into()).await);
+    farm.call(other, async |client| {
+        client.rename(ROOT, "file".into(), ROOT, "moved".into(), Rename::Replace).await
+    });
+    let unlinked = farm.answer(mount, async |client| client.unlink(ROOT, "file".into()).await);
+    assert_eq!(unlinked, Err(Error::NotFound));
+    (0..3).for_each(|server| farm.world.stop(server, Stop::Crash));
+    farm.pass(12 * SECOND);
+    (0..3).for_each(|server| farm.world.start(server));
+    farm.pass(8 * SECOND);
+    let (_, took) =
+        farm.call(other, async |client| client.create(ROOT, "file".into(), new(Kind::File)).await);
+    assert!(took < SECOND / 2, "a create took {took:.1?}");
 }
 
 /// The first mount dies before it has resolved its intent, so the other's later change is carried out first.

@@ -409,8 +409,15 @@ impl<'a> Attempt<'a> {
         let (of_directory, of_second) = join(self.ask(self.directory()), self.ask(second.inode)).await;
         self.note_answer(self.directory(), &of_directory);
         self.note_answer(second.inode, &of_second);
+        // A doubt that no outage has caused is worth the wait for servers that have only just fallen silent.
+        let may_find_out = |doubt: &Error| match doubt {
+            Error::Log(LogError::Unknown { down, .. }) => {
+                down.is_empty() || self.client.is_writable(second.inode.set())
+            }
+            _ => false,
+        };
         match (of_directory, of_second) {
-            (Ok(()), Err(doubt)) if doubt.is_unknown() && self.client.is_writable(second.inode.set()) => {
+            (Ok(()), Err(doubt)) if may_find_out(&doubt) => {
                 match unless_planted!(
                     self.find_outcome(second).await,
                     "transaction-outcome-try-again-without-asking",

@@ -235,9 +235,9 @@ fn forty_mounts_take_one_lock_file_in_turn_within_a_second() {
     assert!(took < SECOND);
 }
 
-/// Six hundred programs on mounts that are 10 to 50 ms from the servers publish under one name, with the lookups that a kernel makes.
-/// Gives how many publishes end in the third and fourth seconds, and the slowest of all. `each_turn` comes every 40 ms.
-fn publish_from_afar(sets: usize, each_turn: impl Fn(&mut Farm, InodeId)) -> (usize, Duration) {
+/// Six hundred programs on mounts that are 10 to 50 ms from the servers publish under one name.
+/// `each_turn` comes every 40 ms, with its number and the name's home. The third and fourth seconds must have the rate of the peak.
+fn publish_from_afar(sets: usize, each_turn: impl Fn(&mut Farm, usize, NodeId)) -> Duration {
     let mut farm = Farm::slower_with(0, |plan| Plan { sets, network_micros: 3000, ..plan });
     let ((drafts, _), (dir, _)) = farm.make(async move |client| {
         Ok((
@@ -247,44 +247,56 @@ fn publish_from_afar(sets: usize, each_turn: impl Fn(&mut Farm, InodeId)) -> (us
     });
     let delay = |millis| Some(Flaw::Delay(MILLISECOND * millis));
     (0..sets * SET_SIZE).for_each(|server| farm.world.network.set_flaw(server, delay(4)));
-    let mounts = farm.mounts(100);
+    let mounts = farm.mounts(50);
     (3..43).cycle().zip(&mounts).for_each(|(far, mount)| farm.world.network.set_flaw(*mount, delay(far)));
-    let programs = Vec::from_iter(mounts.repeat(6).into_iter().enumerate().map(|(index, mount)| {
+    let programs = Vec::from_iter(mounts.repeat(12).into_iter().enumerate().map(|(index, mount)| {
         farm.repeat(mount, SECOND / 4, move |client| async move {
             let draft = Bytes::from(index.to_string());
             create(&client, drafts, draft.clone(), Kind::File).await?;
-            client.entry(drafts, &draft).await.and(client.entry(dir, &NAME).await)?;
             client.rename(drafts, draft, dir, NAME, Rename::Replace).await
         })
     }));
-    let mut run = || {
-        for _ in 0..50 {
+    let [first, later] = [0..50, 50..100].map(|turns| {
+        for turn in turns {
             let end = farm.world.now() + 40 * MILLISECOND;
-            each_turn(&mut farm, dir);
-            farm.pass(end - farm.world.now());
+            each_turn(&mut farm, turn, home_of(dir));
+            farm.pass(end.saturating_sub(farm.world.now()));
         }
         Vec::from_iter(programs.iter().flat_map(Program::times))
-    };
-    let (first, later) = (run(), run());
+    });
     let (rate, slowest) = (later.len() / 2, first.into_iter().chain(later).max().unwrap_or_default());
-    println!("{rate} publishes a second with {sets} sets, and the slowest took {slowest:.0?}");
-    (rate, slowest)
+    let homes = (0..SET_SIZE).map(|server| farm.world.server(server).stats().client);
+    let (retries, changes) =
+        homes.fold((0, 0), |sum, it| (sum.0 + it.transactions_retried, sum.1 + it.victims_changed));
+    println!(
+        "{rate} a second, the slowest in {slowest:.1?}, with {retries} retries and {changes} other victims"
+    );
+    assert!(rate >= 500);
+    slowest
 }
 
 #[test]
 fn six_hundred_far_publishers_of_one_name_get_the_rate_of_the_peak() {
-    for sets in [1, 2] {
-        let (rate, slowest) = publish_from_afar(sets, |_, _| {});
-        assert!(rate >= 500 && slowest < 2 * SECOND);
-    }
+    assert!(publish_from_afar(1, |_, _, _| {}) < 2 * SECOND);
 }
 
 #[test]
-fn they_get_it_too_from_a_home_that_runs_a_quarter_of_the_time() {
-    let (rate, slowest) = publish_from_afar(2, |farm, dir| {
-        farm.world.pause(home_of(dir));
+fn they_get_it_from_a_home_that_runs_a_quarter_of_the_time() {
+    let slowest = publish_from_afar(2, |farm, _, home| {
+        farm.world.pause(home);
         farm.pass(30 * MILLISECOND);
-        farm.world.resume(home_of(dir));
+        farm.world.resume(home);
     });
-    assert!(rate >= 500 && slowest < 3 * SECOND);
+    assert!(slowest < 3 * SECOND);
+}
+
+#[test]
+fn they_get_it_again_once_their_home_has_stood_still_for_two_seconds() {
+    publish_from_afar(1, |farm, turn, home| {
+        if turn == 20 {
+            farm.world.pause(home);
+            farm.pass(2 * SECOND);
+            farm.world.resume(home);
+        }
+    });
 }

@@ -1,5 +1,6 @@
 //! Forty mounts, 2 ms apart, that each want one lock at the same moment, in order to rewrite a small file.
 
+use sixfold_fs::Error;
 use sixfold_fs::inode::{FileLock, FileLockOwner};
 
 use super::*;
@@ -7,6 +8,7 @@ use crate::plan::Plan;
 
 const MOUNTS: usize = 40;
 const ALL_DONE_WITHIN: Duration = Duration::from_millis(1500);
+const LOCK_FILE: Bytes = Bytes::from_static(b"lock");
 
 /// Two mounts that did this at once would lose a count.
 async fn count_turn(client: &Client, file: InodeId) -> Result<()> {
@@ -20,6 +22,23 @@ async fn under_flock(client: Client, _: InodeId, file: InodeId) -> Result<()> {
     client.wait_for_file_lock(file, lock, std::future::pending::<()>()).await?;
     count_turn(&client, file).await?;
     client.free_file_lock(file, owner, 0..u64::MAX).await.map(drop)
+}
+
+/// The kernel looks a name up before it makes or removes it.
+async fn under_lock_file(client: Client, dir: InodeId, file: InodeId) -> Result<()> {
+    loop {
+        let taken = match client.lookup(dir, LOCK_FILE).await {
+            Err(Error::NotFound) => create(&client, dir, LOCK_FILE, Kind::File).await.map(drop),
+            found => found.and(Err(Error::Exists)),
+        };
+        match taken {
+            Err(Error::Exists) => client.sleep((5 + client.new_id().counter % 11) as u32 * MILLISECOND).await,
+            taken => break taken?,
+        }
+    }
+    count_turn(&client, file).await?;
+    client.lookup(dir, LOCK_FILE).await?;
+    client.unlink(dir, LOCK_FILE).await
 }
 
 fn take_turns<F: Future<Output = Result<()>> + Send + 'static>(turn: fn(Client, InodeId, InodeId) -> F) {
@@ -48,4 +67,9 @@ fn take_turns<F: Future<Output = Result<()>> + Send + 'static>(turn: fn(Client, 
 #[test]
 fn forty_mounts_have_their_turns_under_one_flock_within_a_second_and_a_half() {
     take_turns(under_flock);
+}
+
+#[test]
+fn forty_mounts_have_their_turns_under_one_lock_file_within_a_second_and_a_half() {
+    take_turns(under_lock_file);
 }

@@ -137,7 +137,7 @@ struct Lessons {
 enum Stamina {
     /// After its first attempt.
     Once,
-    /// When it has lost a race, or has been too slow for a rename, in a directory that it does not lead.
+    /// When it finds its name contended, has lost a race, or has been too slow for a rename, in a directory that it does not lead.
     UntilCrowded,
     Endless,
 }
@@ -153,7 +153,7 @@ pub(crate) async fn make<F: Future<Output = Result<Change>>>(
     let (dir, rank) = (target.0, rank_of_new_call(client));
     let dirs = Vec::from_iter(names.iter().map(|(dir, _)| *dir).chain([dir]));
     let plan = async |entries| describe(true).await?.plan(client, target, entries).await;
-    let mut is_driver = errand::is_worth_driving(client, target, names, &dirs).await?;
+    let mut is_driver = !errand::is_due(client, target, &dirs);
     let mut handovers = 0;
     loop {
         let outcome = match errand::may_send(client, &dirs).filter(|_| handovers < HANDOVERS_MAX) {
@@ -166,7 +166,7 @@ pub(crate) async fn make<F: Future<Output = Result<Change>>>(
             }
             locked => {
                 let stamina =
-                    if locked.is_some() && handovers < 2 { Stamina::UntilCrowded } else { Stamina::Endless };
+                    if locked.is_some() && handovers == 0 { Stamina::UntilCrowded } else { Stamina::Endless };
                 Box::pin(drive(client, dir, names, &plan, rank, stamina)).await
             }
         };
@@ -228,6 +228,14 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     let (mut holds, mut turn) = (Holds::new(client), lessons.await_turn(client).await?);
     let mut are_hints = hints.is_some() && !names.is_empty();
     let mut entries = if let Some(hints) = hints { hints } else { look_up().await? };
+    if stamina == Stamina::UntilCrowded && names.last().is_some_and(|it| errand::is_contended(client, it)) {
+        let hints = &client.coordinator().hints;
+        names
+            .iter()
+            .zip(entries)
+            .for_each(|((dir, name), entry)| hints.note(*dir, name, entry, client.now()));
+        return Err(Error::Conflict(Conflict::HandedBack));
+    }
     let (mut retries, mut places) = (Retries::default(), names.to_vec());
     let mut must_rehearse = false;
     loop {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::{Either, join, select, try_join_all};
+use futures::future::{Either, join, select};
 use futures::lock::Mutex;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::Forward;
@@ -26,31 +26,18 @@ const HANDED_BACK: Error = Error::Conflict(Conflict::HandedBack);
 /// A client that has been too slow in a directory tries again once it has changed nothing there for so long.
 const LEFT_TO_HOME_FOR: Duration = Duration::from_secs(60);
 
-/// Whether a client should make the first attempt at a change itself. That takes fewer syncs, unless others want the `target` too.
-///
-/// A home leases no name that another client has just changed. So the lookup, which any attempt needs, tells of those others.
-pub(super) async fn is_worth_driving(
-    client: &Client,
-    target @ (dir, name): &Place,
-    names: &[Place],
-    dirs: &[InodeId],
-) -> Result<bool> {
-    if client.would_lead(*dir) || may_send(client, dirs).is_none() {
-        return Ok(true);
-    }
+/// Whether others want a name that this client has just looked up. A home leases no name that another client has lately changed.
+pub(super) fn is_contended(client: &Client, (dir, name): &Place) -> bool {
+    !client.would_lead(*dir) && !client.has_item(*dir, &entry_key(name))
+}
+
+/// Whether a change in these directories should be an errand from the start. Otherwise its own client needs fewer syncs.
+pub(super) fn is_due(client: &Client, target @ (dir, _): &Place, dirs: &[InodeId]) -> bool {
     if is_left_to_home(client, *dir) && !dirs.iter().any(|dir| client.would_lead(*dir)) {
         client.note_crowd(*dir);
-        return Ok(false);
+        return true;
     }
-    let hints = &client.coordinator().hints;
-    if !hints.has(target, client.now()) {
-        if names.is_empty() {
-            return Ok(true);
-        }
-        let found = try_join_all(names.iter().map(|(dir, name)| client.entry(*dir, name))).await?;
-        names.iter().zip(found).for_each(|((dir, name), entry)| hints.note(*dir, name, entry, client.now()));
-    }
-    Ok(client.has_item(*dir, &entry_key(name)))
+    client.coordinator().hints.has(target, client.now()) && is_contended(client, target)
 }
 
 fn is_left_to_home(client: &Client, dir: InodeId) -> bool {

@@ -255,7 +255,9 @@ impl<'a, S: StateMachine> Object<'a, S> {
 
     /// Sets an item, or removes it.
     pub fn store_item(&mut self, key: Key, value: Option<Bytes>) {
-        self.batch().items.insert(key.clone(), value.clone());
+        if self.batch().items.insert(key.clone(), value.clone()).is_none() && self.id.is_directory() {
+            self.overwritten.note_item(self.cache, &key);
+        }
         self.cache.write_item(key, value);
     }
 
@@ -397,6 +399,7 @@ pub struct CommittedView<'a, S> {
     pub(crate) committed: u64,
     pub(crate) state: KnownState<'a>,
     pub(crate) item: &'a dyn Fn(&Key) -> Option<Option<&'a Bytes>>,
+    pub(crate) earlier_item: &'a dyn Fn(&Key) -> Option<Option<Bytes>>,
     pub(crate) data: &'a dyn Fn(Range<u64>) -> Option<Bytes>,
 }
 
@@ -416,7 +419,8 @@ impl<'a, S: StateMachine> CommittedView<'a, S> {
         state: &'a S,
         item: &'a dyn Fn(&Key) -> Option<Option<&'a Bytes>>,
     ) -> Self {
-        Self { id, latest: state, committed: u64::MAX, state: KnownState::StablePart, item, data: &|_| None }
+        let (latest, state) = (state, KnownState::StablePart);
+        Self { id, latest, committed: u64::MAX, state, item, earlier_item: &|_| None, data: &|_| None }
     }
 
     /// The object's id.
@@ -462,6 +466,11 @@ impl<'a, S: StateMachine> CommittedView<'a, S> {
     /// These bytes of that state's data, if they are few and known.
     pub fn earlier_data(&self, bytes: Range<u64>) -> Option<Bytes> {
         (self.data)(bytes)
+    }
+
+    /// An item of that state, if it is a directory's, and the entries in flight change it.
+    pub fn earlier_item(&self, key: &Key) -> Option<Option<Bytes>> {
+        (self.earlier_item)(key)
     }
 
     /// An item's value or its absence, if that is known, committed and current.

@@ -69,7 +69,7 @@ impl Operation for RunErrand {
     }
 }
 
-/// Like a [`Lookup`] that waits for no intent. The first place in a line takes its victim from this, and must not wait (rule 9).
+/// Like a [`Lookup`] that waits for no intent, and passes no change in flight. The first place in a line takes its victim from this, and must not wait (rule 9).
 ///
 /// It refuses a caller that may not remove the file, as an unlink would.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -95,6 +95,7 @@ impl Operation for Peek {
     fn read_at_once(&self, view: &CommittedView<InodeState>, caller: &Identity) -> Option<Option<DirEntry>> {
         let (attrs, lists) = (view.latest().attrs()?, &view.latest().lists);
         Check { caller, file: Permissions::of(view.id(), &attrs), lists }.access(Rights::WRITE).ok()?;
+        view.item(&entry_key(&self.0))?;
         self.lookup().read_at_once(view, caller)
     }
 }

@@ -175,7 +175,8 @@ fn forty_mounts_replace_one_name_a_thousand_times_a_second_and_its_readers_hardl
     });
     let ((rate, _), slowest) = (publishers.run(), lookups.times().max().unwrap());
     println!("{rate} replaces a second, and the slowest lookup took {slowest:.1?}");
-    assert!(rate >= 1000 && slowest < 15 * MILLISECOND);
+    // That is one round trip, with the longest delays that the network has.
+    assert!(rate >= 1000 && slowest < 4 * MILLISECOND);
 }
 
 #[test]

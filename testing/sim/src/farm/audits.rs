@@ -197,6 +197,28 @@ fn a_set_that_is_reverted_to_a_moment_before_a_move_is_mended() {
     });
 }
 
+/// The receipts are those of a home on the second set, and its next move must not raise them again.
+#[test]
+fn so_is_one_whose_move_was_an_errand() {
+    on_cases(4, |seed| {
+        let (mut scene, frozen, ()) = Scene::with_snapshot(seed, Kind::File, |scene| {
+            let old = scene.old;
+            scene.farm.make(async move |client| create(&client, old, "next", Kind::File).await);
+        });
+        let Scene { old, new, mover, .. } = scene;
+        let mount = scene.farm.mount();
+        [mover, mount].into_iter().for_each(|node| scene.farm.client(node).note_crowd(new));
+        let renamed = scene.begin_move();
+        assert_eq!(scene.farm.wait(renamed, SECOND), Some(Ok(())));
+        scene.farm.world.stop(mover, Stop::PowerCut);
+        scene.revert(frozen);
+        _ = scene.farm.attempt(mount, async move |client| {
+            client.rename(old, "next".into(), new, "next".into(), Rename::Replace).await
+        });
+        scene.check_is_mended()
+    });
+}
+
 #[test]
 fn a_file_outlasts_the_removal_of_its_old_name_just_before_a_revert_is_noticed() {
     on_cases(4, |seed| {

@@ -1,0 +1,55 @@
+# A popular name's line repairs itself
+
+Status: current.
+
+This replaces the line of [errands](errands.md), and its choice of which changes are errands. [The design](../../docs/design/transactions.md#a-popular-name) has the rules.
+
+## The problem
+
+On 42 machines [the popular names took 41 replaces a second](../experiments/first-gains-at-full-size.md) while 600 mounts waited, and never recovered. That is one attempt at a time on each of six names.
+We did not get so deep a collapse on one machine, so this account of it comes from reading the code.
+
+1. Any failure voided the whole line. Its calls dropped their intents and began again, and after twelve such falls, which they reached together, each wanted the name to itself.
+2. An errand that ran out of time was handed back, and its mount then drove it. That voided the line if it won, and after four turns it held the name across its own round trips.
+3. So a slow line made more mounts drive, which made the line slower.
+
+Short of that, a line cost a sync more than it had to, and 128 places bounded its rate. Every mount's first try was its own, and a lookup of the name waited for a commit.
+
+## The options
+
+| Option | For | Against |
+|---|---|---|
+| The anchor replaces whatever it finds, and the victim follows | No line at all, and any driver will do | A `stat` could show a link that a lookup had shown to be gone, and so could a snapshot. To hide that takes chains of stored intents |
+| A moved file stands ready to lose its link, and asks its directory | One entry fewer for each file | A new kind of intent for reads, snapshots, `fsck` and mends |
+| Places in the order of arrival, before the source has voted | Two syncs | The model's deadlock, and one slow source holds everybody up |
+| Keep the intents after a failure, but queue again at the back | The smallest change | The model's livelock stays, and with it the common fall into holds |
+| **A place is kept, and only its victim changes** | Safety rests on nothing new. A failure costs the line one sync | A wrong guess costs a file two entries |
+
+We built the last. An attempt guesses that it will follow the one that began before it. Both sent their votes down the same connections, so it nearly always does.
+
+Two hazards showed while we designed it.
+
+- **A vote that waits at the anchor for an intent on its own source** makes those behind it fail for ever, or deadlocks if they wait for it. It is passed over. The model catches the lack of that rule.
+- **The first place is the oldest.** If it may vote again until its deadline, each first place in turn holds the line up and then expires, and none commits. So an errand starts no vote in the last quarter of its time.
+
+## Which changes are errands
+
+We first had a home tell its callers that a directory was crowded, so that all its changes became errands, as the plan wanted. We dropped that before it ran.
+On separate machines a round that needs five servers took 15 to 20 ms, and a plain round trip 5. An errand's create or unlink is one such round more than its mount's, and its rename is none fewer.
+So only a contended **name** is worth an errand. The lookup before a change already tells: a home leases no name that another client has changed in the last second. That needs no message.
+
+The price is that a mount's intent on a name of its own stands for its round trip, also in a shared directory. Only a listing or a `stat` of the directory waits for that.
+
+## Lookups
+
+A lookup waited while any entry in flight changed its name, which under a popular name is always. It now passes them like a read of a hot file, by the old value that the leader keeps.
+In a virtual machine a home's own reads each wait for a pong, in case its clock has stood still. An errand made two or three, on which no answer rests. Those now skip the check.
+
+## Figures
+
+FIGURES
+
+## Not reached
+
+- **A read of such a name is not one round trip.** Its file lives with the drafts, at another home.
+- **The lookup of a rename's target stays.** To answer it without asking would be a new trick on the kernel.

@@ -45,8 +45,9 @@ use crate::{Client, Conflict, Error, Result};
 
 /// A call holds its names once a directory has found it outdated, or once so many attempts have failed in other ways.
 const HOLD_AFTER: u32 = 3;
-/// A client drives a call to its end once so many errands, and spells of its own, have come to nothing.
-const HANDOVERS_MAX: u32 = 4;
+/// A client drives a call to its end once so many errands, and spells of its own, have come to nothing. It may then hold
+/// a name for its round trips, so no passing trouble of a home may bring a whole crowd this far.
+const HANDOVERS_MAX: u32 = 8;
 /// The low bits of a rank are random. They order the calls that began within the same millisecond.
 const TIE_BREAK_BITS: u32 = 18;
 
@@ -137,7 +138,9 @@ struct Lessons {
 enum Stamina {
     /// After its first attempt.
     Once,
-    /// When it finds its name contended, has lost a race, or has been too slow for a rename, in a directory that it does not lead.
+    /// Like the next, or before any attempt if it finds its name contended.
+    UnlessContended,
+    /// When it has lost a race, or has been too slow for a rename, in a directory that it does not lead.
     UntilCrowded,
     Endless,
 }
@@ -165,8 +168,11 @@ pub(crate) async fn make<F: Future<Output = Result<Change>>>(
                 outcome
             }
             locked => {
-                let stamina =
-                    if locked.is_some() && handovers == 0 { Stamina::UntilCrowded } else { Stamina::Endless };
+                let stamina = match (locked, handovers) {
+                    (None, _) => Stamina::Endless,
+                    (Some(_), 0) => Stamina::UnlessContended,
+                    (Some(_), _) => Stamina::UntilCrowded,
+                };
                 Box::pin(drive(client, dir, names, &plan, rank, stamina)).await
             }
         };
@@ -228,7 +234,8 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     let (mut holds, mut turn) = (Holds::new(client), lessons.await_turn(client).await?);
     let mut are_hints = hints.is_some() && !names.is_empty();
     let mut entries = if let Some(hints) = hints { hints } else { look_up().await? };
-    if stamina == Stamina::UntilCrowded && names.last().is_some_and(|it| errand::is_contended(client, it)) {
+    if stamina == Stamina::UnlessContended && names.last().is_some_and(|it| errand::is_contended(client, it))
+    {
         let hints = &client.coordinator().hints;
         names
             .iter()
@@ -270,7 +277,8 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
             conflict == Conflict::Outdated && matches!(refusal, None | Some(Error::StaleName(_)));
         let was_outranked = matches!(conflict, Conflict::Outranked { .. });
         let has_lost = was_outdated || was_outranked || lessons.has_been_slow && names.len() > 1;
-        if stamina == Stamina::UntilCrowded && has_lost && !client.is_ours(dir) {
+        let may_hand_over = matches!(stamina, Stamina::UnlessContended | Stamina::UntilCrowded);
+        if may_hand_over && has_lost && !client.is_ours(dir) {
             if lessons.has_been_slow {
                 client.note_crowd(dir);
             }
@@ -314,7 +322,7 @@ impl Lessons {
             return Ok(None);
         };
         let turn = client.coordinator().lines.await_turn(target, *shares).await;
-        errand.check_time(client.now()).map(|()| Some(turn))
+        errand.go_on(client).map(|()| Some(turn))
     }
 
     /// One slow attempt may be bad luck. After a second, the call would never commit within the usual time.

@@ -96,6 +96,8 @@ pub(crate) struct Errand {
     arrived_at: Instant,
     deadline: Instant,
     has_begun: AtomicBool,
+    /// It came to the directory's home, and not from a mount that cannot reach that.
+    came_to_home: bool,
     /// Absent once the mount has had its answer. It stays locked while the anchor votes.
     open: Mutex<Option<Open>>,
 }
@@ -125,6 +127,7 @@ impl Client {
             arrived_at: self.now(),
             deadline: request.deadline(),
             has_begun: AtomicBool::new(false),
+            came_to_home: self.is_home_of(dir),
             open: Mutex::new(Some(Open { request, made: None })),
         });
         let home = caller.on(errand.clone());
@@ -172,25 +175,27 @@ async fn drive(home: &Client, dir: InodeId, order: RunErrand) -> Result<()> {
 }
 
 impl Errand {
-    /// Fails if the errand has so little time left that its first attempt, or any further vote, would probably be in vain. The
-    /// first place in a line is its oldest. If each in turn held the others up until its own deadline, none would ever commit.
-    pub(super) fn check_time(&self, now: Instant) -> Result<()> {
-        if self.is_late(now) {
+    /// Comes before an attempt, or a further vote.
+    pub(super) fn go_on(&self, home: &Client) -> Result<()> {
+        if self.is_over(home) {
             return Err(HANDED_BACK);
         }
         self.has_begun.store(true, Ordering::Relaxed);
         Ok(())
     }
 
-    fn is_late(&self, now: Instant) -> bool {
+    /// Whether the directory has another home by now, from which each step would take the lock, or too little time is left. The first
+    /// place in a line is its oldest. If each in turn held the others up until its own deadline, none would ever commit.
+    fn is_over(&self, home: &Client) -> bool {
         let parts = if self.has_begun.load(Ordering::Relaxed) { 4 } else { 2 };
-        self.deadline - now <= (self.deadline - self.arrived_at) / parts
+        self.deadline - home.now() <= (self.deadline - self.arrived_at) / parts
+            || self.came_to_home && !home.is_home_of(self.dir)
     }
 
     /// Fails unless the home may have these inodes vote now.
     pub(super) fn check_parts(&self, home: &Client, mut parts: impl Iterator<Item = InodeId>) -> Result<()> {
         let is_fit = |inode| takes_changes(home, inode) && !self.locked.contains(&inode);
-        if parts.all(is_fit) { self.check_time(home.now()) } else { Err(HANDED_BACK) }
+        if parts.all(is_fit) { self.go_on(home) } else { Err(HANDED_BACK) }
     }
 
     /// Runs the anchor's vote in the mount's name (rule 16).
@@ -227,7 +232,7 @@ impl Errand {
             (None, Err(Error::Conflict(Conflict::HandedBack))) if !self.has_begun.load(Ordering::Relaxed) => {
             }
             // The mount could do no better in a crowd, and would disturb it.
-            (None, Err(HANDED_BACK | Error::Log(LogError::Stalled(_)))) if self.is_late(home.now()) => {
+            (None, Err(HANDED_BACK | Error::Log(LogError::Stalled(_)))) if self.is_over(home) => {
                 request.answer(Err(Error::Conflict(Conflict::Aborted)), None)
             }
             (None, Err(Error::Log(_) | Error::TooManyRetries(_))) => request.answer(Err(HANDED_BACK), None),

@@ -156,7 +156,12 @@ pub(crate) async fn make<F: Future<Output = Result<Change>>>(
     let (dir, rank) = (target.0, rank_of_new_call(client));
     let dirs = Vec::from_iter(names.iter().map(|(dir, _)| *dir).chain([dir]));
     let plan = async |entries| describe(true).await?.plan(client, target, entries).await;
-    let mut is_driver = !errand::is_due(client, target, &dirs);
+    let mut is_driver = !errand::is_left_to_home(client, dir, &dirs);
+    // A removal's rivals seldom get in its way, and its errand would take a sync more.
+    let is_removal = names.len() == 1;
+    if !is_removal && client.coordinator().hints.has(target, client.now()) {
+        is_driver &= !errand::is_contended(client, target);
+    }
     let mut handovers = 0;
     loop {
         let outcome = match errand::may_send(client, &dirs).filter(|_| handovers < HANDOVERS_MAX) {
@@ -170,7 +175,7 @@ pub(crate) async fn make<F: Future<Output = Result<Change>>>(
             locked => {
                 let stamina = match (locked, handovers) {
                     (None, _) => Stamina::Endless,
-                    (Some(_), 0) => Stamina::UnlessContended,
+                    (Some(_), 0) if !is_removal => Stamina::UnlessContended,
                     (Some(_), _) => Stamina::UntilCrowded,
                 };
                 Box::pin(drive(client, dir, names, &plan, rank, stamina)).await

@@ -31,21 +31,15 @@ pub(super) fn is_contended(client: &Client, (dir, name): &Place) -> bool {
     !client.would_lead(*dir) && !client.has_item(*dir, &entry_key(name))
 }
 
-/// Whether a change in these directories should be an errand from the start. Otherwise its own client needs fewer syncs.
-pub(super) fn is_due(client: &Client, target @ (dir, _): &Place, dirs: &[InodeId]) -> bool {
-    if is_left_to_home(client, *dir) && !dirs.iter().any(|dir| client.would_lead(*dir)) {
-        client.note_crowd(*dir);
-        return true;
+/// Whether this client has been too slow in `dir`, and leads none of the `dirs` of a change. It then goes on leaving `dir` to its home.
+pub(super) fn is_left_to_home(client: &Client, dir: InodeId, dirs: &[InodeId]) -> bool {
+    let (now, left) = (client.now(), &mut *client.coordinator().left_to_homes.lock());
+    while left.front().is_some_and(|(_, used_at)| now - *used_at >= LEFT_TO_HOME_FOR) {
+        left.pop_front();
     }
-    client.coordinator().hints.has(target, client.now()) && is_contended(client, target)
-}
-
-fn is_left_to_home(client: &Client, dir: InodeId) -> bool {
-    let (now, dirs) = (client.now(), &mut *client.coordinator().left_to_homes.lock());
-    while dirs.front().is_some_and(|(_, used_at)| now - *used_at >= LEFT_TO_HOME_FOR) {
-        dirs.pop_front();
-    }
-    dirs.contains_key(&dir)
+    left.contains_key(&dir)
+        && !dirs.iter().any(|dir| client.would_lead(*dir))
+        && left.insert(dir, now).is_some()
 }
 
 /// If a change in these directories may go to a home, the inodes on which this client has file locks.

@@ -178,12 +178,17 @@ impl Errand {
         Ok(())
     }
 
-    /// Whether the directory has another home by now, from which each step would take the lock, or too little time is left. The first
-    /// place in a line is its oldest. If each in turn held the others up until its own deadline, none would ever commit.
+    /// Fails once the directory has another home, from which each further step would take the lock.
+    pub(crate) fn check_home(&self, home: &Client) -> Result<()> {
+        if self.came_to_home && !home.is_home_of(self.dir) { Err(HANDED_BACK) } else { Ok(()) }
+    }
+
+    /// Whether that is so, or too little time is left for a vote and then the anchor's. The first place in a line is its oldest. If
+    /// each in turn held the others up until its own deadline, none would ever commit.
     fn is_over(&self, home: &Client) -> bool {
         let parts = if self.has_begun.load(Ordering::Relaxed) { 4 } else { 2 };
         self.deadline - home.now() <= (self.deadline - self.arrived_at) / parts
-            || self.came_to_home && !home.is_home_of(self.dir)
+            || self.check_home(home).is_err()
     }
 
     /// Fails unless the home may have these inodes vote now.

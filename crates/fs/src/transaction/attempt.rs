@@ -11,7 +11,7 @@ use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
 
 use super::abandoned::{far_decider, resolve, resolve_after_outage, show};
-use super::lines::Turn;
+use super::lines::{Entry, Turn};
 use super::{FarVotes, Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
@@ -45,6 +45,8 @@ pub(super) struct Attempt<'a> {
     term: Option<TermId>,
     /// An errand's turn, if it may take a place.
     turn: Option<&'a Turn<'a>>,
+    /// Where the errand that began before it is pointing the name.
+    previous: Option<Entry>,
     /// The inodes that may have an intent.
     laid: BTreeSet<InodeId>,
     /// Besides those, the files that have voted as victims and have turned out to be none (rule 7).
@@ -83,6 +85,7 @@ impl<'a> Attempt<'a> {
             deciders,
             term: None,
             turn,
+            previous: None,
             laid,
             spared,
             slow_birth: None,

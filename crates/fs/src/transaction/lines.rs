@@ -30,6 +30,9 @@ struct Line {
     waiting: VecDeque<(u32, oneshot::Sender<()>)>,
     /// Where the attempt that has begun last is pointing the name.
     newest: Option<Entry>,
+    /// The same of the last to take a place, and whether that has followed another than it began after.
+    last_placed: Option<Entry>,
+    is_shuffled: bool,
     places: BTreeMap<u64, Standing>,
     /// Numbers the places, and their requests to the directory.
     count: u64,
@@ -83,7 +86,7 @@ impl Lines {
         let line = lines.entry(key.clone()).or_default();
         let result = change(line);
         if line.taken == 0 {
-            line.newest = None;
+            (line.newest, line.last_placed, line.is_shuffled) = (None, None, false);
         }
         while let Some((size, admit)) = line.waiting.pop_front_if(|(size, _)| line.taken + *size <= ROOM) {
             line.taken += admit.send(()).map_or(0, |()| size);
@@ -138,11 +141,17 @@ impl Turn<'_> {
         self.name.with(|line| line.newest.replace(to))
     }
 
-    /// Takes the last place.
-    pub(super) fn join(&self, to: Entry) -> Spot<'_> {
+    /// Whether attempts are taking their places in another order than they began.
+    pub(super) fn is_shuffled(&self) -> bool {
+        self.name.with(|line| line.is_shuffled)
+    }
+
+    /// Takes the last place, for an attempt that was told of the `previous` one.
+    pub(super) fn join(&self, previous: Option<Entry>, to: Entry) -> Spot<'_> {
         let number = self.name.with(|line| {
             line.count += 1;
             let forecast = line.places.last_key_value().map(|(_, last)| last.to);
+            line.is_shuffled = line.last_placed.replace(to) != previous;
             line.places.insert(line.count, Standing { forecast, to, request: None, waker: None });
             line.count
         });

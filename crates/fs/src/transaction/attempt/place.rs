@@ -13,11 +13,13 @@ const OUTDATED: Error = Error::Conflict(Conflict::Outdated);
 const RACES_MAX: u32 = 3;
 
 impl<'a> Attempt<'a> {
-    /// Attempts nearly always take their places in the order in which they began. So the victim can vote beside the source.
+    /// While attempts take their places in the order in which they began, the victim can vote beside the source.
     pub(super) async fn guess_victim(&mut self, turn: &Turn<'_>) {
-        let guess = match turn.announce(self.transaction.target.1.to) {
+        self.previous = turn.announce(self.transaction.target.1.to);
+        let guess = match self.previous {
             None => self.peek().await.ok(),
-            newest => newest,
+            Some(_) if turn.is_shuffled() => Some(None),
+            previous => previous,
         };
         if let Some(guess) = guess.filter(|guess| self.may_replace(*guess)) {
             self.transaction.target.1.from = guess;
@@ -26,7 +28,7 @@ impl<'a> Attempt<'a> {
 
     /// Takes a place, and keeps that and the source's vote until the anchor has decided.
     pub(super) async fn decide_in_line(&mut self, turn: &'a Turn<'a>) -> Result<()> {
-        let (mut spot, mut races) = (turn.join(self.transaction.target.1.to), 0);
+        let (mut spot, mut races) = (turn.join(self.previous, self.transaction.target.1.to), 0);
         self.client.count(|stats| stats.transactions_queued += u64::from(!spot.is_first()));
         loop {
             let victim = match spot.forecast() {

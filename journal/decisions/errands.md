@@ -1,6 +1,6 @@
 # A crowded directory's home drives its changes
 
-Status: current.
+Status: current. [A later entry](lines.md) replaces its line, and its choice of which changes are errands.
 
 [The design](../../docs/design/transactions.md#errands) has the rules. They replace the queue of places that a directory kept in its log.
 

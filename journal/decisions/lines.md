@@ -25,7 +25,8 @@ Short of that, a line cost a sync more than it had to, and 128 places bounded it
 | Keep the intents after a failure, but queue again at the back | The smallest change | The model's livelock stays, and with it the common fall into holds |
 | **A place is kept, and only its victim changes** | Safety rests on nothing new. A failure costs the line one sync | A wrong guess costs a file two entries |
 
-We built the last. An attempt guesses that it will follow the one that began before it. Both sent their votes down the same connections, so it nearly always does.
+We built the last. An attempt also guesses that it will follow the one that began before it, which saves a sync. We thought that it nearly always would, since both send their votes down the same connections.
+But with mounts at uneven distances, and on a starved machine, two guesses in three were wrong, and a publish took 6.5 entries where it had taken 5.7. So a line guesses only while its last place came in order.
 
 Two hazards showed while we designed it.
 
@@ -38,6 +39,15 @@ We first had a home tell its callers that a directory was crowded, so that all i
 On separate machines a round that needs five servers took 15 to 20 ms, and a plain round trip 5. An errand's create or unlink is one such round more than its mount's, and its rename is none fewer.
 So only a contended **name** is worth an errand. The lookup before a change already tells: a home leases no name that another client has changed in the last second. That needs no message.
 
+Forty mounts 2 ms apart took turns under one lock file in the simulator, four seeds each. So a removal is first tried by its mount.
+
+| Errands for | All done after, s | Without the kernel's lookups or any work |
+|---|---|---|
+| Calls that have lost a race | 1.56 to 1.67 | 0.51 |
+| **Also creates of a contended name** | 1.28 to 1.33 | 0.51 |
+| Also its unlinks | 1.27 to 1.35 | 0.75 |
+| Every change | 1.24 to 1.36 | 0.75 |
+
 The price is that a mount's intent on a name of its own stands for its round trip, also in a shared directory. Only a listing or a `stat` of the directory waits for that.
 
 ## Lookups
@@ -47,7 +57,18 @@ In a virtual machine a home's own reads each wait for a pong, in case its clock 
 
 ## Figures
 
-FIGURES
+These are from the simulator, one seed each, whose servers take no time over a message. `farm/errands.rs` has the loads.
+
+| One name | Before | The line and the choice of errands | With lookups that pass |
+|---|---|---|---|
+| 40 mounts, 2 ms apart: publishes a second | 1,112 | 1,036 | 1,132 |
+| The slowest lookup meanwhile, ms | 5.6 | 5.6 | 2.5 |
+| 600 programs, 2 ms apart | 4,960 | 8,944 | |
+| 600 programs, 10 to 50 ms away | 551 | 750 | |
+| The same, with the drafts on another set | 417 | 713 | |
+| The same, and a home that runs a quarter of the time | 347 | 619 | |
+
+The far loads are bound by a directory's room for 256 attempts, each of which takes a third of a second there. None of their attempts was repeated, also after a home had stood still for 2 s.
 
 ## Not reached
 

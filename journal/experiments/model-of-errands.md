@@ -56,3 +56,13 @@ These counts are from before an errand that is alone on its name guessed its vic
 | A close among timeouts, beside any other call | 2,312 | 119 million |
 
 The model leaves file locks, marks and the pruning of replies to the simulator. `sixfold-sim --runs crowds` was written for that, and the protocol before errands passed its first 600 seeds.
+
+## A line that repairs itself
+
+The model now has [places that are kept](../decisions/lines.md). That ends the livelock above with no limit on places, since the number ahead of the oldest call only falls.
+
+| New flaw | What breaks |
+|---|---|
+| The errands behind one that fails lose their places | The livelock above |
+| An errand stays behind one whose vote is waiting at the directory | Livelock |
+| An errand keeps the first place however often it is outdated | Livelock, if its own source has gone |

@@ -56,6 +56,8 @@ pub(super) struct Directory {
     was_refused_in_vain: bool,
     /// When this machine last renamed the directory. A lookup that began earlier is no news of its place.
     renamed_at: Option<Instant>,
+    /// How many of this machine's renames of it are under way.
+    renames: u32,
     opens: u32,
 }
 
@@ -217,6 +219,19 @@ impl NodeTable {
         }
     }
 
+    /// Counts a rename on this machine that may move a node, as it begins or ends.
+    pub(crate) fn count_renames(&mut self, number: INodeNo, change: i32) {
+        if let Some(dir) = self.directory_mut(number) {
+            dir.renames = dir.renames.saturating_add_signed(change);
+        }
+    }
+
+    /// Whether this machine has moved a directory since `time`, or may be moving it.
+    pub(crate) fn may_have_renamed(&self, number: INodeNo, time: Instant) -> bool {
+        let dir = self.get(number).and_then(NodeRecord::directory);
+        dir.is_some_and(|dir| dir.renames > 0 || dir.was_renamed_since(time))
+    }
+
     /// Follows a rename on this machine, after which the kernel moves the node that it had found.
     pub(crate) fn note_rename(&mut self, number: INodeNo, to: &Place) {
         let Some(node) = self.get_mut(number) else { return };
@@ -333,6 +348,7 @@ impl Naming {
             moving_to: None,
             was_refused_in_vain: false,
             renamed_at: None,
+            renames: 0,
             opens: 0,
         })
     }

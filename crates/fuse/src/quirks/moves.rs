@@ -180,10 +180,9 @@ impl Mount {
     ///
     /// A rename here may hold the lock that the move needs, and be waiting for that very machine. The move is then left to finish by itself.
     pub(crate) async fn follow_if_moved(self: &Arc<Self>, dir: InodeId, node: INodeNo) {
-        let Some(place) = self.place_to_follow_from(node) else { return };
         let (this, began, (finish, mut finished)) = (self.clone(), Instant::now(), oneshot::channel::<()>());
         self.client.spawn(async move {
-            if this.in_time(this.tree.leads_to(&place, dir)).await == Some(false) {
+            if this.has_another_machine_moved(dir, node).await {
                 this.walk_to(dir, FOLLOW_OPEN_MAX).await;
             }
             drop(finish);
@@ -192,6 +191,20 @@ impl Mount {
             && began.elapsed() < FOLLOW_NOTICE_MAX
             && self.moves_being_announced.load(Ordering::Relaxed) == 0
         {}
+    }
+
+    /// The kernel follows this machine's own rename when that returns. A walk before then would find another directory than
+    /// the kernel has under the new name, and the kernel would drop the one that an exchange is about to move from there.
+    async fn has_another_machine_moved(&self, dir: InodeId, node: INodeNo) -> bool {
+        while let (asked_at, Some(place)) = (Instant::now(), self.place_to_follow_from(node))
+            && self.in_time(self.tree.leads_to(&place, dir)).await == Some(false)
+        {
+            if !self.nodes.lock().may_have_renamed(node, asked_at) {
+                return true;
+            }
+            self.client.sleep(THREAD_POLL).await;
+        }
+        false
     }
 
     /// Must come before a lookup is answered with `found`. If the kernel has another directory there, it drops that one. So a directory

@@ -276,11 +276,15 @@ impl KernelTree {
         rename: impl Fn(Option<InodeId>) -> F,
     ) -> Result<Vec<InodeId>> {
         let names = [from, to].map(|place| self.history.lock().found_at(thread, place));
-        self.change_names(names[1].as_ref().filter(|_| how == Rename::Replace), &names, thread, rename)
-            .await?;
+        names.iter().flatten().for_each(|name| self.nodes.lock().count_renames(name.node, 1));
+        let victim = names[1].as_ref().filter(|_| how == Rename::Replace);
+        let result = self.change_names(victim, &names, thread, rename).await;
+        let mut nodes = self.nodes.lock();
+        names.iter().flatten().for_each(|name| nodes.count_renames(name.node, -1));
+        result?;
         let moved = names[..if how == Rename::Exchange { 2 } else { 1 }].iter().flatten();
         let moved = moved.map(|name| name.inode).filter(|inode| inode.is_directory()).collect();
-        let ([source, target], mut nodes) = (names.map(|name| Some(name?.node)), self.nodes.lock());
+        let [source, target] = names.map(|name| Some(name?.node));
         source.into_iter().for_each(|node| nodes.note_rename(node, to));
         match target {
             Some(node) if how == Rename::Exchange => nodes.note_rename(node, from),

@@ -17,7 +17,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::Signal;
-use sixfold_protocol::timing::FOLLOW_NOTICE_MAX;
+use sixfold_protocol::timing::{COVER_USED_FOR, FOLLOW_NOTICE_MAX};
 use sixfold_protocol::{InodeId, SetId};
 
 use super::extra_mount::ExtraMount;
@@ -146,6 +146,25 @@ fn a_lost_exchange_leaves_its_source_in_place() {
             exchange().unwrap();
         }
     });
+}
+
+/// A mount reads a directory again soon after it has first met it, and may then find that its own rename has moved it.
+#[test]
+fn an_exchange_with_a_new_directory_detaches_no_mount() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir -p queue done/scratch");
+    let container = Container::start(&cluster.path(0, "done/scratch"));
+    for job in (0..40).map(|job| format!("queue/{job}")) {
+        fs::create_dir(cluster.path(1, &job)).unwrap();
+        let [done, job] = ["done", &job].map(|name| cluster.path(0, name));
+        let began = Instant::now();
+        while began.elapsed() < COVER_USED_FOR {
+            (0..2).for_each(|_| renameat_with(CWD, &done, CWD, &job, RenameFlags::EXCHANGE).unwrap());
+        }
+        assert!(container.has_its_mount(&cluster), "{job:?}");
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 # What a request costs the mount
 
-Status: current.
+Status: current, but for the glances themselves. They were taken out again, since the mount is to gain no new way of reading `/proc`.
+[This patch](glances.patch) has their code. The three smaller changes stay, and the figures below include the glances.
 
 ## The problem
 
@@ -44,7 +45,7 @@ It also tells a check of permissions from a `stat` exactly. So a `stat` through 
 ## What each gains
 
 The builds took turns on 32 quiet cores, with disks in memory. `peak` had 20 mounts 2 ms from their servers, and ran for 6 s with a library of 2,048 files. Each cell has three runs in order.
-The build before already had the look at each read, so part of the gain only wins that back. [The switches](glances-switches.patch) are for measuring, and two of them are unsafe.
+The build before already had the look at each read, so part of the gain only wins that back. The switches for measuring were not kept.
 
 | | The mounts' µs an operation | A library `stat`'s p99, ms | A hot write's p99 |
 |---|---|---|---|

@@ -40,5 +40,5 @@ Any other read is the whole of its call, so a ring may have it. On a kernel that
 - With `kernel.io_uring_disabled` at 2, or the option `io-uring`, there is no look.
 - With the package's `fs.fuse.max_pages_limit`, a read costs one if it meets the end of its file, or is over 1 MiB.
 - With the kernel's default of 256 pages, any read of 256 bytes may be the first 256 buffers of a list, and costs one. Writes have paid that all along.
-  On a busy machine a cached read of 4 KiB went from 16 to 55 µs, and one of 128 KiB from 26 to 75. [A glance](glances.md) has since won some of that back.
+  On a busy machine a cached read of 4 KiB went from 16 to 55 µs, and one of 128 KiB from 26 to 75. [A glance](glances.md) won some of that back, and was turned down.
 - A caller that the mount may not trace could be a ring, so its reads are now refused as its writes were. Either setting of the first line lets them pass.

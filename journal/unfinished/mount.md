@@ -1,12 +1,6 @@
 # The mount's cost: what is left
 
-Four changes (`../decisions/glances.md` in the patch) save a mount 19%. With them an operation of `peak` still takes 12 requests and 1.7 ms. **They have not landed,** for two reasons.
-
-- **`a_lost_exchange_leaves_its_source_in_place` fails now and then:** a directory in use shows as `done (deleted)`. It failed in one full check, and once in 12 runs under load beside the servers' new threads. With these changes alone it passed 40 of 40.
-  The cause is not traced, and the old build has not been run under the same load. Our first guess blamed the homes' changes of names, but the second failure had none. Suspect first that a directory's check now uses leased permissions more often, in `read_attrs`.
-- **A glance is a new way of reading `/proc`,** and the mount was to gain none. The idle threads, the skipped run and the polls' back-off do not depend on it, and could land alone. Until something replaces it, most reads pay a whole look (`../decisions/parts-of-ring-reads.md#the-cost` in the patch).
-
-None of the following is built.
+[Three small changes](../decisions/glances.md) have landed, and the glances were turned down. None of the following is built.
 
 ## Loans of names
 

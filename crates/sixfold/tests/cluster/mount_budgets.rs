@@ -43,8 +43,8 @@ fn requests(cluster: &Cluster) -> u64 {
     page.lines().filter(is_count).map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
 }
 
-/// The median requests and hand-offs of a `call` on mount 0. What `prepare` does is not counted.
-fn cost(cluster: &Cluster, prepare: impl Fn(usize), call: impl Fn()) -> [u64; 2] {
+/// The median requests of a `call` on mount 0, and whether it mostly needs a look at its caller. What `prepare` does is not counted.
+fn cost(cluster: &Cluster, prepare: impl Fn(usize), call: impl Fn()) -> (u64, bool) {
     let totals = || [requests(cluster), hand_offs(cluster)];
     let mut samples: [[u64; 2]; SAMPLES] = std::array::from_fn(|sample| {
         prepare(sample);
@@ -53,14 +53,15 @@ fn cost(cluster: &Cluster, prepare: impl Fn(usize), call: impl Fn()) -> [u64; 2]
         let after = totals();
         [0, 1].map(|index| after[index].saturating_sub(before[index]))
     });
-    [0, 1].map(|index| {
+    let [requests, hand_offs] = [0, 1].map(|index| {
         samples.sort_by_key(|sample| sample[index]);
         samples[SAMPLES / 2][index]
-    })
+    });
+    (requests, hand_offs > 0)
 }
 
 #[test]
-fn common_calls_keep_to_their_requests_and_hand_no_look_off() {
+fn common_calls_keep_to_their_requests_and_looks() {
     let cluster = &Cluster::up(&format!("--sets 1 --metrics-port {FIRST_PORT}"));
     for dir in ["a/b", "busy"] {
         fs::create_dir_all(cluster.path(1, dir)).unwrap();
@@ -71,21 +72,22 @@ fn common_calls_keep_to_their_requests_and_hand_no_look_off() {
     let stat = |path| statat(&top, path, AtFlags::empty()).map(drop);
     let open = |path, flags| File::from(openat(&top, path, flags, Mode::RWXU).unwrap());
     let (quiet, file) = (|_| (), open("a/b/file", OFlags::RDONLY));
-    let read = |file: &File, offset| _ = file.read_at(&mut [0; 4096], offset).unwrap();
+    let read = |file: &File, offset| _ = file.read_at(&mut [0; 200], offset).unwrap();
 
-    assert_eq!(cost(cluster, quiet, || stat("a/b/file").unwrap()), [7, 0], "a stat");
-    assert_eq!(cost(cluster, quiet, || _ = stat("a/b/none").unwrap_err()), [6, 0], "a missing name");
-    assert_eq!(cost(cluster, quiet, || read(&file, 0)), [1, 0], "a read");
-    assert_eq!(cost(cluster, quiet, || read(&file, 4096)), [1, 0], "a short read");
-    assert_eq!(cost(cluster, quiet, || read(&open("a/b/file", OFlags::RDONLY), 4096)), [9, 0], "a cat");
+    assert_eq!(cost(cluster, quiet, || stat("a/b/file").unwrap()), (7, false), "a stat");
+    assert_eq!(cost(cluster, quiet, || _ = stat("a/b/none").unwrap_err()), (6, false), "a missing name");
+    assert_eq!(cost(cluster, quiet, || read(&file, 0)), (1, false), "a read");
+    assert_eq!(cost(cluster, quiet, || read(&file, 5000)), (1, false), "a read at the end");
+    assert_eq!(cost(cluster, quiet, || read(&open("a/b/file", OFlags::RDONLY), 0)), (9, false), "an open");
 
+    // A short read may be a ring's, an append may have flags, and a check of a busy inode may be a `stat` of it.
+    assert_eq!(cost(cluster, quiet, || read(&file, 4900)).0, 1, "a short read");
     let log = open("log", OFlags::CREATE | OFlags::WRONLY | OFlags::APPEND);
-    assert_eq!(cost(cluster, quiet, || (&log).write_all(&[1; 300]).unwrap()), [1, 0], "a lone append");
-
+    assert_eq!(cost(cluster, quiet, || (&log).write_all(&[1; 300]).unwrap()).0, 1, "a lone append");
     let change_directory = |sample| fs::write(cluster.path(1, &format!("busy/{sample}")), "").unwrap();
-    assert_eq!(cost(cluster, change_directory, || stat("busy/file").unwrap()), [5, 0], "a busy directory");
+    assert_eq!(cost(cluster, change_directory, || stat("busy/file").unwrap()).0, 5, "a busy directory");
     let change_file = |sample| fs::write(cluster.path(1, "busy/0"), format!("{sample}")).unwrap();
-    assert_eq!(cost(cluster, change_file, || stat("busy/0").unwrap()), [5, 0], "a hot file");
+    assert_eq!(cost(cluster, change_file, || stat("busy/0").unwrap()).0, 5, "a hot file");
 }
 
 #[test]

@@ -28,14 +28,17 @@ pub(crate) struct Following {
 }
 
 impl Following {
-    /// Notes the reply that a `CREATE` will get, which the kernel never discards. Until the thread has woken, the kernel may
+    /// Gives the size for the reply to a `CREATE`, which the kernel never discards. Until the thread has woken, the kernel may
     /// not even have the node. The same `open` then goes on to send a `GETATTR`, or releases the file if it has been killed.
-    pub(crate) fn note_creator(&mut self, thread: u32, size: u64) {
-        let creator = self.creator.insert(Arc::new(Creator { thread, size }));
+    ///
+    /// Notices wait for that, so the reply must not wait for the leader any more.
+    pub(crate) fn note_creator(&mut self, thread: u32) -> Option<u64> {
         self.mount.with_copy(self.node, |copy| {
+            let size = copy.goal();
             copy.size.note_told(size);
-            copy.size.creators.push(creator.clone());
-        });
+            copy.size.creators.push(self.creator.insert(Arc::new(Creator { thread, size })).clone());
+            size
+        })
     }
 }
 

@@ -86,11 +86,11 @@ impl Mount {
         caller: Requester,
     ) -> (FileAttr, FileHandle) {
         let mut following = self.follow_open(inode, attr.ino, flags);
-        following.note_creator(caller.thread, attr.size);
         // The name has been made in any case. A reference that is not sure is reviewed when it can be.
         _ = self.read_for_references(inode, attr.ino).await;
         following.pages = self.open_pages(attr.ino, flags).await.ok();
-        (attr, self.handles.open(inode, caller.thread, following))
+        let size = following.note_creator(caller.thread).unwrap_or(attr.size);
+        (FileAttr { size, ..attr }, self.handles.open(inode, caller.thread, following))
     }
 }
 

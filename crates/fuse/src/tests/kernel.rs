@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use fuser::{FileAttr, FileHandle, INodeNo, OpenFlags};
+use fuser::{FileAttr, FileHandle, INodeNo, OpenFlags, Owner};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sixfold_fs::Client;
 use sixfold_fs::identity::Permissions;
+use sixfold_fs::inode::Kind;
 use sixfold_fs::item::Name;
 use sixfold_fs::ops::SetAttrs;
 use sixfold_protocol::InodeId;
@@ -26,7 +27,7 @@ use crate::fd_keeper::Question;
 use crate::kernel::{Goal, Kernel, KernelCopy, Lane, page_bytes};
 use crate::mount::Mount;
 use crate::mount_point::Device;
-use crate::ops::{Piece, Place, Position};
+use crate::ops::{Piece, Place, Position, new_inode};
 
 pub(super) const NAME: Name = Name::from_static(b"file");
 /// The file never has more.
@@ -165,6 +166,16 @@ impl SimKernel {
         self.stat().await?;
         let Position { inode, node, .. } = self.at(0);
         Ok(self.mount().open(inode, node, OpenFlags(flags), PROGRAM).await?.0)
+    }
+
+    /// An `open` with `O_CREAT` whose lookup has found nothing. The kernel has no node until the answer.
+    pub(super) async fn create(&self, flags: i32) -> Result<FileHandle> {
+        let place = Place { dir: InodeId::ROOT, node: INodeNo::ROOT, name: NAME };
+        let new = new_inode(Kind::File, 0o666, Owner { uid: 1, gid: 1, supplementary_gid: None });
+        let (attr, handle) = self.mount().create(place, new, 0, OpenFlags(flags), false, PROGRAM).await?;
+        self.wake().await;
+        *self.copy.lock() = Copy { attr: Some(attr), size: attr.size, lookups: 1, ..Copy::default() };
+        self.stat().await.map(|_| handle)
     }
 
     /// Writes the stores back, releases the open file, and forgets the node.

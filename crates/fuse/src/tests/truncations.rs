@@ -150,6 +150,31 @@ fn a_machine_that_falls_silent_in_a_turn_holds_no_append_up_for_a_second() {
 }
 
 #[test]
+fn a_create_that_finds_a_busy_log_holds_no_append_up() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 0, &[LOGS; 4]);
+        studio.on(0, close);
+        studio.stage.pass(Duration::from_secs(20));
+        studio.everywhere(1, async |mut machine, _| {
+            if machine.index == 0 {
+                dawdle(&machine).await;
+                machine.handle = machine.kernel.create(LOGS).await?;
+            }
+            for _ in 0..10 {
+                let began = machine.mount.client.now();
+                append(&machine).await?;
+                assert!(
+                    machine.mount.client.now() - began < Duration::from_millis(200),
+                    "an append has waited"
+                );
+            }
+            Ok(())
+        });
+        assert!(studio.machines.iter().all(|machine| machine.kernel.size() == 40));
+    });
+}
+
+#[test]
 fn a_truncation_takes_no_turn_once_the_others_have_closed_the_file() {
     on_seeds(|seed| {
         let mut studio = Studio::new(seed, 0, &[libc::O_WRONLY, LOGS]);

@@ -17,7 +17,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::Signal;
-use sixfold_protocol::timing::{COVER_USED_FOR, FOLLOW_NOTICE_MAX};
+use sixfold_protocol::timing::FOLLOW_NOTICE_MAX;
 use sixfold_protocol::{InodeId, SetId};
 
 use super::extra_mount::ExtraMount;
@@ -148,23 +148,28 @@ fn a_lost_exchange_leaves_its_source_in_place() {
     });
 }
 
-/// A mount reads a directory again soon after it has first met it, and may then find that its own rename has moved it.
+/// In crowded directories a home makes the exchange, and so its own mount hears of it while the call is under way.
 #[test]
-fn an_exchange_with_a_new_directory_detaches_no_mount() {
-    if !may_switch_user() {
-        return;
-    }
-    let cluster = cluster("mkdir -p queue done/scratch");
-    let container = Container::start(&cluster.path(0, "done/scratch"));
-    for job in (0..40).map(|job| format!("queue/{job}")) {
-        fs::create_dir(cluster.path(1, &job)).unwrap();
-        let [done, job] = ["done", &job].map(|name| cluster.path(0, name));
-        let began = Instant::now();
-        while began.elapsed() < COVER_USED_FOR {
-            (0..2).for_each(|_| renameat_with(CWD, &done, CWD, &job, RenameFlags::EXCHANGE).unwrap());
+fn a_directory_has_a_path_throughout_this_machines_exchange_of_it() {
+    let cluster = cluster("mkdir -p queue/job done");
+    let [done, job] = ["done", "queue/job"].map(|name| cluster.path(0, name));
+    // The call lasts until the other machine has followed it.
+    let [held, _followed] = [0, 1].map(|mount| hold(&cluster.path(mount, "done")));
+    let churn = |mount| {
+        for name in ["busy", "queue/busy"].map(|name| cluster.path(mount, name)) {
+            _ = (symlink("x", &name), fs::remove_file(&name));
         }
-        assert!(container.has_its_mount(&cluster), "{job:?}");
-    }
+    };
+    let watch = || {
+        let path = shown_path(&held);
+        assert!(path.ends_with("done") || path.ends_with("job"), "{path:?}");
+        thread::sleep(Duration::from_micros(200));
+    };
+    let exchanges = || {
+        (0..15).for_each(|_| churn(0));
+        (0..200).for_each(|_| renameat_with(CWD, &done, CWD, &job, RenameFlags::EXCHANGE).unwrap());
+    };
+    beside(|| churn(1), || beside(watch, exchanges));
 }
 
 #[test]

@@ -23,7 +23,7 @@ use sixfold_protocol::validate::Sender;
 use sixfold_protocol::{Clock, InodeId, Instant, LogError, SetId};
 
 pub use self::file::{Capacity, Open};
-pub use self::lookup::Found;
+pub use self::lookup::{Detail, Found};
 pub use self::names::{NewInode, Opened};
 pub use self::references::{Notice, Reference};
 pub use self::rename::Rename;

@@ -24,6 +24,6 @@ pub(crate) use hidden_calls::{MAY_HAVE_RINGS, Worker};
 pub(crate) use link_count::LinkCount;
 pub(crate) use proc_readers::ProcReaders;
 pub(crate) use source::{Source, Transfer};
-pub(crate) use syscall::{IS_PROC_OURS, Syscall, is_opening_to_read, is_removing};
+pub(crate) use syscall::{IS_PROC_OURS, Look, Syscall, is_removing};
 pub(crate) use tree::KernelTree;
 pub(crate) use waking::{Progress, Waking};

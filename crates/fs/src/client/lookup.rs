@@ -3,10 +3,11 @@
 use std::future::ready;
 
 use sixfold_protocol::InodeId;
+use sixfold_protocol::reference::Flags;
 
 use crate::inode::{Attrs, Kind};
 use crate::item::{DirEntry, NAME_BYTES_MAX, Name};
-use crate::ops::{Lookup, StatToRead};
+use crate::ops::{Lookup, StatPermissions, StatToRead};
 use crate::pointer::Stamp;
 use crate::retries::Retries;
 use crate::{Client, Error, Result};
@@ -20,8 +21,19 @@ pub struct Found {
     pub stamp: Stamp,
     /// Its attributes.
     pub attrs: Attrs,
-    /// Of `attrs`, only the [`permissions`](Client::permissions) are sure to be current.
-    pub has_only_permissions: bool,
+    /// How much of `attrs` is sure to be current.
+    pub detail: Detail,
+}
+
+/// How much a lookup tells of the inode that it finds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Detail {
+    /// Only what its directory knows. The other attributes are made up.
+    Kind,
+    /// See [`Client::permissions`].
+    Permissions,
+    /// All the attributes.
+    Attrs,
 }
 
 impl Client {
@@ -41,27 +53,24 @@ impl Client {
         permissions_suffice: impl Fn(InodeId) -> bool,
         will_read: impl Fn() -> bool,
     ) -> Result<Found> {
-        self.lookup_asking(
-            dir,
-            name,
-            move |inode| ready(permissions_suffice(inode)),
-            move || ready(will_read()),
-        )
-        .await
+        let detail = move |entry: DirEntry| {
+            ready(if permissions_suffice(entry.inode) { Detail::Permissions } else { Detail::Attrs })
+        };
+        self.lookup_asking(dir, name, detail, move || ready(will_read())).await
     }
 
-    /// The same, for a caller that must wait for those two answers.
-    pub async fn lookup_asking<P: Future<Output = bool>, R: Future<Output = bool>>(
+    /// The same, for a caller that must wait to learn which `detail` it needs, and whether it will read.
+    pub async fn lookup_asking<D: Future<Output = Detail>, R: Future<Output = bool>>(
         &self,
         dir: InodeId,
         name: Name,
-        permissions_suffice: impl Fn(InodeId) -> P,
+        detail: impl Fn(DirEntry) -> D,
         will_read: impl Fn() -> R,
     ) -> Result<Found> {
         let lookup = Lookup { with_attrs: true, ..plain_lookup(&name)? };
         let entry = match self.apply_at_once(dir, lookup.clone()) {
             Some(entry) => entry,
-            None => self.apply(dir, Lookup { with_contents: will_read().await, ..lookup }).await,
+            None => self.apply(dir, Lookup { with_contents: will_read().await, ..lookup.clone() }).await,
         };
         let entry = entry.map_err(Error::not_found_if_gone)?;
         self.coordinator().hints.note(dir, &name, entry, self.now());
@@ -72,15 +81,22 @@ impl Client {
         let mut retries = Retries::default();
         loop {
             let DirEntry { inode, kind, stamp } = entry;
-            let has_only_permissions = permissions_suffice(inode).await;
-            let attrs = if has_only_permissions {
-                self.permissions(inode).await
-            } else if kind == Kind::File
-                && !self.is_cached(inode)
-                && !self.is_changing(inode)
-                && will_read().await
-            {
+            let detail = detail(entry).await;
+            let at_hand = match detail {
+                Detail::Kind => Some(Ok(Attrs::new(kind, 0, self.wall()))),
+                Detail::Permissions => self.apply_at_once(inode, StatPermissions),
+                Detail::Attrs => None,
+            };
+            let attrs = if let Some(attrs) = at_hand {
+                attrs
+            } else if kind == Kind::File && !self.is_cached(inode) && will_read().await {
+                // A name that is not leased has just been changed, and then its file is seldom leased either.
+                if self.apply_at_once(dir, lookup.clone()).is_none() {
+                    self.expect_reference(inode, Flags::ATTRIBUTES | Flags::SIZE);
+                }
                 self.apply(inode, StatToRead).await
+            } else if detail == Detail::Permissions {
+                self.permissions(inode).await
             } else {
                 self.stat(inode).await
             };
@@ -92,7 +108,7 @@ impl Client {
                     }
                     retries.next(self, dir).await?;
                 }
-                attrs => return Ok(Found { inode, stamp, attrs: attrs?, has_only_permissions }),
+                attrs => return Ok(Found { inode, stamp, attrs: attrs?, detail }),
             }
         }
     }

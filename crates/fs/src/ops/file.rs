@@ -59,6 +59,12 @@ impl Operation for StatToRead {
         Properties { data: Data::ReadSoon, reply_bytes: COPY_BYTES, ..Properties::READ };
     no_limits!();
 
+    /// The checks of an `open` need no more.
+    fn reads(&self, state: &InodeState) -> Reads {
+        let is_file = state.attrs().is_some_and(|attrs| attrs.kind == Kind::File);
+        Reads { part: is_file.then_some(Part::Stable), ..Reads::default() }
+    }
+
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
         Ok(inode.attrs()?.shown())
     }
@@ -79,6 +85,10 @@ impl Operation for StatSettled {
     type Output = Attrs;
     const PROPERTIES: Properties = Properties { needs_no_credit: true, ..Properties::READ };
     no_limits!();
+
+    fn reads(&self, state: &InodeState) -> Reads {
+        StatToRead.reads(state)
+    }
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
         StatToRead.apply(inode)

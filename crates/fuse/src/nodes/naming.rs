@@ -5,6 +5,7 @@
 //! where the first would make the kernel give a wrong answer:
 //!
 //! - The lookup is for the target of a rename whose source has the first node, so the kernel would skip the rename.
+//! - A rename's target that the kernel did not have was answered with made-up attributes, which nobody else may see.
 //! - The kernel is repeating the removal of a directory that is not in use, and will take that node for dead.
 //! - The inode is a directory that another machine has given a new parent, and the kernel cannot follow. To move a
 //!   node the kernel *tries* for its rename lock and the old parent's lock, and fails the call with `ESTALE` if any

@@ -14,8 +14,8 @@ use fuser::{Errno, FileAttr, INodeNo};
 use futures::future::select;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::{Attrs, Kind};
-use sixfold_fs::ops::StatToRead;
-use sixfold_fs::{Error, Found};
+use sixfold_fs::item::DirEntry;
+use sixfold_fs::{Detail, Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
 
@@ -26,25 +26,55 @@ use crate::caller::Requester;
 use crate::failure::{Failure, Result};
 use crate::kernel::Goal;
 use crate::mount::Mount;
-use crate::quirks::Syscall;
+use crate::quirks::{Look, Syscall};
+
+const STICKY: u16 = libc::S_ISVTX as u16;
 
 impl Mount {
-    /// Whether the reply to a `LOOKUP` needs only current permissions, which are leased even while an inode keeps
-    /// changing. The kernel asks again before it shows attributes to a program, or opens a file.
-    pub(crate) async fn permissions_suffice(&self, inode: InodeId, thread: u32) -> bool {
-        inode.is_directory()
-            || self.call_if_changing(inode, thread).await.is_some_and(|it| !it.uses_link_count())
+    /// What the reply to a `LOOKUP` in `dir` must tell. Permissions are leased even while an inode keeps changing, and the
+    /// kernel asks again before it shows attributes to a program, or opens a file.
+    ///
+    /// A rename leaves its source's link count alone, and nobody here can miss a link of a file that the kernel did not have.
+    /// Of such a file that is being replaced the kernel checks only the kind, unless the directory is sticky.
+    pub(crate) async fn needed_detail(&self, dir: InodeId, entry: DirEntry, look: &Look<'_>) -> Detail {
+        if entry.inode.is_directory() {
+            return Detail::Permissions;
+        } else if self.client.is_cached(entry.inode) {
+            return Detail::Attrs;
+        }
+        let Some(call) = look.at_once().await else { return Detail::Attrs };
+        let (is_new, is_target) =
+            (self.nodes.of(entry.inode).is_empty(), self.tree.is_past_target(look.thread));
+        let is_sticky = async || self.client.permissions(dir).await.map_or(true, |it| it.mode & STICKY != 0);
+        match call.rename_flags() {
+            Some(0)
+                if is_target
+                    && is_new
+                    && entry.kind == Kind::File
+                    && !self.may_be_a_layer()
+                    && !is_sticky().await =>
+            {
+                Detail::Kind
+            }
+            Some(_) if !is_target => Detail::Permissions,
+            _ if call.uses_link_count() && (call.is_link() || !is_new) => Detail::Attrs,
+            _ => Detail::Permissions,
+        }
+    }
+
+    fn may_be_a_layer(&self) -> bool {
+        self.may_be_a_layer.load(Ordering::Relaxed)
     }
 
     /// The reply to a `LOOKUP` that arrived at `began`. `known` is the directory that the kernel had under the name.
     pub(crate) async fn lookup_reply(
         self: &Arc<Self>,
         node: INodeNo,
-        Found { inode, attrs, has_only_permissions, .. }: Found,
+        Found { inode, attrs, detail, .. }: Found,
         began: Instant,
         thread: u32,
     ) -> Result<FileAttr> {
-        self.enter_copy(node, &attrs, began, has_only_permissions);
+        self.enter_copy(node, &attrs, began, detail != Detail::Attrs);
         self.wait_for_remover(node, attrs.links);
         if !self.kernel.is_own_thread(thread) {
             self.pass_late_notice(inode, node, &attrs, began).await.inspect_err(|_| self.forget(node, 1))?;
@@ -157,21 +187,21 @@ impl Mount {
         let call = if is_for_seek { None } else { self.call_if_changing(inode, thread).await };
         let _locked =
             call.as_ref().is_some_and(Syscall::is_checked_under_lock).then(|| self.count_locked_call(node));
-        let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);
-        let is_followed = open_mode.is_some() && self.has_each_size(inode, node) == Some(true);
-        let needs_only_permissions = !self.may_be_a_layer.load(Ordering::Relaxed)
-            && (is_followed || inode.is_directory() && call.is_some_and(|call| call.shows_no_attrs()));
+        // The `OPEN` that follows a file's check catches up with its size.
+        let only_checks = |call: Syscall| match inode.is_directory() {
+            true => call.shows_no_attrs(),
+            false => call.open_mode().is_some(),
+        };
+        let needs_only_permissions = !self.may_be_a_layer() && call.is_some_and(only_checks);
         let began = Instant::now();
         let attrs = if needs_only_permissions {
             self.client.permissions(inode).await?
-        } else if open_mode == Some(libc::O_RDONLY) {
-            self.client.apply(inode, StatToRead).await?
         } else {
             self.client.stat(inode).await?
         };
         let mut attrs = self.allow_for_stores(node, attrs).await?;
         self.enter_copy(node, &attrs, began, needs_only_permissions);
-        if is_followed && needs_only_permissions {
+        if needs_only_permissions && attrs.kind == Kind::File {
             attrs.size = self.with_copy(node, |copy| copy.goal()).unwrap_or(attrs.size);
         }
         if inode.is_directory() && attrs.links > 0 {

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use fuser::INodeNo;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
+use sixfold_fs::Found;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 
@@ -40,6 +41,8 @@ pub(crate) struct Lookup {
     pub(crate) node: INodeNo,
     pub(crate) links: u32,
     pub(crate) began: Instant,
+    /// The answer, if it told only the kind of a rename's target.
+    pub(crate) stand_in: Option<Found>,
 }
 
 /// What a thread's history says about its next lookup.
@@ -49,6 +52,8 @@ pub(crate) struct Context {
     pub(crate) source: Option<Lookup>,
     /// The rename's other directory, if it has two. The caller then holds the kernel's rename lock.
     pub(crate) other_dir: Option<INodeNo>,
+    /// What the rename has just been told of this same target, under the locks that it still holds.
+    pub(crate) stand_in: Option<Found>,
 }
 
 /// A directory's node that another machine has moved.
@@ -100,15 +105,17 @@ impl RequestHistory {
     pub(crate) fn begin_lookup(&mut self, thread: u32, place: &Place) -> Context {
         let history = self.of(thread);
         // The kernel looks a name up twice in a row if the first answer was not what it remembered.
+        let mut stand_in = None;
         if let Some(index) = history.lookups.iter().position(|lookup| lookup.place == *place) {
-            history.lookups.remove(index);
+            let first = history.lookups.remove(index).filter(|_| index < history.lookups_since_getattr);
+            stand_in = first.and_then(|first| first.stand_in);
             history.lookups_since_getattr -= usize::from(index < history.lookups_since_getattr);
         }
         let source = history.lookups.front().filter(|_| history.lookups_since_getattr > 0);
         let other_dir =
             source.map(|lookup| lookup.place.node).or(history.checked).filter(|dir| *dir != place.node);
         (history.is_past_target, history.has_rename_lock) = (source.is_some(), other_dir.is_some());
-        Context { source: source.cloned(), other_dir }
+        Context { source: source.cloned(), other_dir, stand_in }
     }
 
     pub(crate) fn note_lookup(&mut self, thread: u32, lookup: Lookup) {
@@ -223,7 +230,14 @@ mod tests {
 
     fn lookup(dir: u64, name: &'static str, node: u64) -> Lookup {
         let place = Place { dir: InodeId(dir), node: INodeNo(dir), name: name.into() };
-        Lookup { place, inode: InodeId(node), node: INodeNo(node), links: 1, began: Instant::now() }
+        Lookup {
+            place,
+            inode: InodeId(node),
+            node: INodeNo(node),
+            links: 1,
+            began: Instant::now(),
+            stand_in: None,
+        }
     }
 
     #[test]

@@ -109,7 +109,7 @@ impl Mount {
             }
         }
         // A rename takes the locks that a move needs only after its walks. Any other call has locked at most this directory.
-        let is_past_walks = self.tree.history.lock().is_past_target(thread)
+        let is_past_walks = self.tree.is_past_target(thread)
             && Syscall::of(thread, &self.proc).await.is_none_or(|call| call.rename_flags().is_some());
         // An alias cannot follow, and need not for a call that has just come to it by its name.
         let is_alias = self.place_to_follow_from(node).is_none();

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::pointer::Stamp;
-use sixfold_fs::{Client, Error, Rename};
+use sixfold_fs::{Client, Detail, Error, Rename};
 use sixfold_protocol::InodeId;
 
 use super::ProcReaders;
@@ -17,7 +17,7 @@ use super::link_count::LinkCount;
 use super::moves::false_if_gone;
 use super::repeats::Repeats;
 use super::searches::{self, IsLate};
-use super::syscall::Syscall;
+use super::syscall::{Look, Syscall};
 use crate::failure::{Failure, Result};
 use crate::kernel::{Kernel, Lane, behaviour};
 use crate::mount_point::Device;
@@ -54,16 +54,19 @@ impl KernelTree {
     pub(crate) async fn lookup<F: Future<Output = Result<sixfold_fs::Found>>>(
         &self,
         place: &Place,
-        (thread, is_own): (u32, bool),
+        (look, is_own): (&Look<'_>, bool),
         search: impl Fn() -> F,
     ) -> Result<(INodeNo, sixfold_fs::Found)> {
+        let thread = look.thread;
         let (began, context) = (Instant::now(), &self.history.lock().begin_lookup(thread, place));
         let is_repeat = self.is_repeat(thread).await;
         if is_repeat {
             self.repeats.expect(thread);
         }
         let (open, result @ sixfold_fs::Found { inode, stamp, attrs, .. }) =
-            if self.repeats.is_expected(thread) {
+            if let Some(stand_in) = context.stand_in {
+                (None, stand_in)
+            } else if self.repeats.is_expected(thread) {
                 let (open, found) = Box::pin(self.client.find_and_open(search, |found| found.inode)).await?;
                 (Some(open), found)
             } else {
@@ -73,12 +76,14 @@ impl KernelTree {
         if let Some(source) = &context.source
             && !self.are_hard_links(source, place, inode, &attrs).await
         {
-            if self.may_hide_target(source, place, (inode, stamp), thread).await? {
+            if self.may_hide_target(source, place, (inode, stamp), look).await? {
                 return Err(Errno::ENOENT.into());
             }
             // The kernel would skip a rename between equal nodes, and takes a replaced node for deleted.
             found.is_private = source.inode == inode;
         }
+        let stand_in = (result.detail == Detail::Kind).then_some(result);
+        found.is_private |= stand_in.is_some();
         // The kernel will take the victim for dead, whichever directory has the name by then. Nobody else must have that node.
         found.is_private |= is_repeat
             && inode.is_directory()
@@ -103,7 +108,7 @@ impl KernelTree {
         if let Some(open) = open {
             self.repeats.keep(thread, node, open);
         }
-        let lookup = Lookup { place: place.clone(), inode, node, links: attrs.links, began };
+        let lookup = Lookup { place: place.clone(), inode, node, links: attrs.links, began, stand_in };
         let mut history = self.history.lock();
         if let Some((moved, _)) = moved.filter(|_| (is_moving || gets_stand_in) && !is_own) {
             history.follow_next(thread, DueMove { node: moved, found: Some(lookup.clone()) });
@@ -209,6 +214,11 @@ impl KernelTree {
     /// Notes that the kernel has forgotten a node.
     pub(crate) fn forget(&self, node: INodeNo) {
         self.repeats.forget(node);
+    }
+
+    /// Whether the thread, if it is in a rename, has come to the lookup of its target.
+    pub(crate) fn is_past_target(&self, thread: u32) -> bool {
+        self.history.lock().is_past_target(thread)
     }
 
     /// Notes that a thread is about to get `ESTALE`.
@@ -412,9 +422,9 @@ impl KernelTree {
         source: &Lookup,
         place: &Place,
         (target, stamp): (InodeId, Stamp),
-        thread: u32,
+        look: &Look<'_>,
     ) -> Result<bool> {
-        let would_refuse = match Syscall::of(thread, &self.proc).await.and_then(|call| call.rename_flags()) {
+        let would_refuse = match look.call().await.and_then(|call| call.rename_flags()) {
             Some(0) => source.inode.is_directory() != target.is_directory(),
             Some(flags) => flags == libc::RENAME_NOREPLACE,
             None => return self.may_hide_unseen_target(source, place, target).await,

@@ -132,6 +132,10 @@ impl<S: StateMachine> Inode<S> {
             let covered =
                 Covered::Whole { version: self.cache.version, items: None, stripes: Stripes::default() };
             self.give(cx, asked, self.cache.metadata.clone(), covered);
+            // This one outlasts the creator's writes, after which a draft is looked up again to be renamed.
+            if !self.id.is_directory() {
+                self.lease_parts(cx, &Part::Stable, (client, asked));
+            }
         }
     }
 

@@ -33,31 +33,36 @@ fn hand_offs(cluster: &Cluster) -> u64 {
     threads(cluster).into_iter().filter(|(name, _)| HELPERS.contains(&&**name)).map(|(_, runs)| runs).sum()
 }
 
-/// A program does not wait for the release of a file that it has closed, so the requests for closes are left out.
-fn requests(cluster: &Cluster) -> u64 {
+/// The sum of those of mount 0's metrics whose lines `count`.
+fn metric(cluster: &Cluster, counts: fn(&&str) -> bool) -> u64 {
     let (mut scrape, mut page) =
         (TcpStream::connect((cluster.host, FIRST_PORT + SET_SIZE as u16)).unwrap(), String::new());
     scrape.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     scrape.read_to_string(&mut page).unwrap();
-    let is_count = |it: &&str| it.starts_with("sixfold_mount_call_seconds_count") && !it.contains("close");
-    page.lines().filter(is_count).map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+    page.lines().filter(counts).map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
 }
 
-/// The median requests of a `call` on mount 0, and whether it mostly needs a look at its caller. What `prepare` does is not counted.
-fn cost(cluster: &Cluster, prepare: impl Fn(usize), call: impl Fn()) -> (u64, bool) {
-    let totals = || [requests(cluster), hand_offs(cluster)];
-    let mut samples: [[u64; 2]; SAMPLES] = std::array::from_fn(|sample| {
+/// A program does not wait for the release of a file that it has closed, so the requests for closes are left out.
+fn requests(cluster: &Cluster) -> u64 {
+    metric(cluster, |it| it.starts_with("sixfold_mount_call_seconds_count") && !it.contains("close"))
+}
+
+/// The median of what a `call` on mount 0 adds to a `total`. What `prepare` does is not counted.
+fn median(total: impl Fn() -> u64, prepare: impl Fn(usize), call: impl Fn(usize)) -> u64 {
+    let mut samples: [u64; SAMPLES] = std::array::from_fn(|sample| {
         prepare(sample);
-        let before = totals();
-        call();
-        let after = totals();
-        [0, 1].map(|index| after[index].saturating_sub(before[index]))
+        let before = total();
+        call(sample);
+        total().saturating_sub(before)
     });
-    let [requests, hand_offs] = [0, 1].map(|index| {
-        samples.sort_by_key(|sample| sample[index]);
-        samples[SAMPLES / 2][index]
-    });
-    (requests, hand_offs > 0)
+    samples.sort_unstable();
+    samples[SAMPLES / 2]
+}
+
+/// The requests of a `call` on mount 0, and whether it needs a look at its caller.
+fn cost(cluster: &Cluster, prepare: impl Fn(usize), call: impl Fn()) -> (u64, bool) {
+    let requests = median(|| requests(cluster), &prepare, |_| call());
+    (requests, median(|| hand_offs(cluster), &prepare, |_| call()) > 0)
 }
 
 #[test]
@@ -88,6 +93,46 @@ fn common_calls_keep_to_their_requests_and_looks() {
     assert_eq!(cost(cluster, change_directory, || stat("busy/file").unwrap()).0, 5, "a busy directory");
     let change_file = |sample| fs::write(cluster.path(1, "busy/0"), format!("{sample}")).unwrap();
     assert_eq!(cost(cluster, change_file, || stat("busy/0").unwrap()).0, 5, "a hot file");
+}
+
+/// These opens are `open` where the processor has that call, as with musl. The C library here would use `openat`.
+#[test]
+fn opens_ask_the_homes_only_for_what_they_need() {
+    let cluster = &Cluster::up(&format!("--sets 1 --metrics-port {FIRST_PORT}"));
+    let (here, there) = (|name: &str| cluster.path(0, name), |name: &str| cluster.path(1, name));
+    ["quiet", "busy"].into_iter().for_each(|dir| fs::create_dir(there(dir)).unwrap());
+    (0..SAMPLES).for_each(|sample| fs::write(there(&format!("quiet/{sample}")), [1; 5000]).unwrap());
+    ["quiet/hot", "busy/file"].into_iter().for_each(|name| fs::write(there(name), "x").unwrap());
+    thread::sleep(2 * LEASE_AFTER);
+    let forwarded = || metric(cluster, |line| line.starts_with("sixfold_client_forwarded"));
+    let open = |name: &str, flags| File::from(rustix::fs::open(here(name), flags, Mode::RWXU).unwrap());
+    let cat = |name: &str| assert_ne!(open(name, OFlags::RDONLY).read_at(&mut [0; 9000], 0).unwrap(), 0);
+
+    assert_eq!(median(forwarded, |_| (), |sample| cat(&format!("quiet/{sample}"))), 1, "a cold file");
+
+    let change_directory = |sample| fs::write(there(&format!("busy/{sample}")), "").unwrap();
+    assert_eq!(median(forwarded, change_directory, |_| cat("busy/file")), 0, "a busy directory");
+
+    let theirs = File::options().write(true).open(there("quiet/hot")).unwrap();
+    let write = |file: &File| file.write_all_at(b"y", 0).unwrap();
+    let reopen = |_| write(&open("quiet/hot", OFlags::RDWR));
+    assert_eq!(median(forwarded, |_| write(&theirs), reopen), 1, "a write to a hot file");
+
+    // The name, the permissions, the size from which notices count, and the bytes. The kernel asks twice for a replaced name.
+    let publish = |_| {
+        fs::write(there("draft"), "z").unwrap();
+        fs::rename(there("draft"), there("busy/latest")).unwrap();
+    };
+    assert!(median(forwarded, publish, |_| cat("busy/latest")) <= 5, "a file that has just been published");
+
+    // The kernel has an older file under the name, and so asks twice.
+    let prepare = |sample| {
+        cat("busy/latest");
+        publish(sample);
+        File::create(here("busy/mine")).unwrap();
+    };
+    let refused = |_| assert!(fs::rename(here("busy/mine"), here("busy/latest/")).is_err());
+    assert!(median(forwarded, prepare, refused) <= 2, "the lookups of a replace");
 }
 
 #[test]

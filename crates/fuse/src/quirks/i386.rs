@@ -26,6 +26,7 @@ fn equivalent(number: c_long, first_argument: u64) -> c_long {
         3 => SYS_read,
         4 => SYS_write,
         5 => SYS_open,
+        8 => SYS_creat,
         9 => SYS_link,
         10 => SYS_unlink,
         12 => SYS_chdir,

@@ -73,6 +73,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [mount-structure](decisions/mount-structure.md) | The mount's parts, and a link that failed | superseded |
 | [mount](decisions/mount.md) | The mount: a thin layer that lets the kernel assume nothing | current |
 | [names](decisions/names.md) | Names: the lock order and the commit protocol | current |
+| [needless-questions](decisions/needless-questions.md) | What a hot write waits behind, and the questions that the mount no longer asks | current |
 | [no-loans](decisions/no-loans.md) | The kernel remembers no directories | current |
 | [node-records](decisions/node-records.md) | One record for each node, and a kernel that can be simulated | current |
 | [nodes](decisions/nodes.md) | Which kernel inode a lookup gets | current |

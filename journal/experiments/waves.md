@@ -9,4 +9,4 @@ In the simulator, 3,000 appends at 5,000 a second left in 536 waves, and took 8.
 [On real processes](../decisions/crew.md#what-it-gains), at 18,000 operations a second, waves saved 1 to 5% of the servers' time, and took the hot write's p50 from 19-24 ms to 18-20.
 At 6,000 a second they made no clear difference. We had expected more. A busy crew already sends in batches, and half of a server's packets go to clients, which no wave can join.
 
-**They are not in the product.** They shift the timing of every simulated test with a busy home, and the whole suite has not run with them. They should gain more where a packet is dearer, as behind a tunnel in user space, and that is not measured.
+**They are not in the product,** where [the whole server keeps to such a pace](../decisions/gathering.md) instead. They shift the timing of every simulated test with a busy home, and the whole suite has not run with them. They should gain more where a packet is dearer, as behind a tunnel in user space, and that is not measured.

@@ -7,6 +7,9 @@
 //!
 //! A worker whose sweep was long calls another. A watchdog does the same for one that is blocked, or has lost its core.
 //! A worker that finds nothing to do while another watches the sockets goes back to rest.
+//!
+//! A wake-up, a packet and a sync each cost more than the work that a small message brings. So a crew that has long been
+//! woken more often than twice in the network's round trip keeps to that [pace](crate::pace), and lets its work **gather**.
 
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -20,8 +23,9 @@ use parking_lot::{Condvar, Mutex};
 use sixfold_machine::{Clock, Instant};
 
 use crate::SystemClock;
+use crate::pace::Pace;
 use crate::readiness::{self, Ready};
-use crate::timing::{LONG_SWEEP, WATCH_EVERY_MAX, WATCH_EVERY_MIN};
+use crate::timing::{GATHER_MAX, LONG_SWEEP, WATCH_EVERY_MAX, WATCH_EVERY_MIN};
 
 /// The bits of a token above these name its station. In a crew with one station they may be anything.
 pub(crate) const STATION_SHIFT: u32 = 48;
@@ -43,7 +47,9 @@ type Turn = Box<dyn Fn(usize, &Ready) -> bool + Send + Sync>;
 
 pub(crate) struct Crew {
     /// Whoever has this locked watches the sockets. Nobody waits for it.
-    poll: Mutex<(Poll, Events)>,
+    poll: Mutex<(Poll, Events, Pace)>,
+    /// The nanoseconds between two looks at that pace.
+    gap: AtomicU64,
     registry: Registry,
     waker: Waker,
     stations: Vec<Station>,
@@ -76,7 +82,8 @@ impl Crew {
         Ok(Arc::new(Self {
             registry: poll.registry().try_clone()?,
             waker: Waker::new(poll.registry(), WAKER)?,
-            poll: Mutex::new((poll, Events::with_capacity(EVENTS_MAX * stations))),
+            poll: Mutex::new((poll, Events::with_capacity(EVENTS_MAX * stations), Pace::default())),
+            gap: AtomicU64::new(0),
             stations: (0..stations).map(|_| Station::default()).collect(),
             turn: OnceLock::new(),
             flags: AtomicU32::new(0),
@@ -99,6 +106,15 @@ impl Crew {
         };
         self.stations.iter().try_for_each(|_| spawn(name, Self::work))?;
         if self.stations.len() > 1 { spawn("watchdog", Self::watch) } else { Ok(()) }
+    }
+
+    /// Sets the pace. Until then there is none.
+    pub(crate) fn note_round_trip(&self, round_trip: Duration) {
+        self.gap.store(GATHER_MAX.min(round_trip / 2).as_nanos() as u64, Relaxed);
+    }
+
+    fn gap(&self) -> Duration {
+        Duration::from_nanos(self.gap.load(Relaxed))
     }
 
     pub(crate) fn registry(&self) -> &Registry {
@@ -148,7 +164,7 @@ impl Crew {
             while !self.is_stopped() && (self.look() || self.has_work()) {
                 let began = SystemClock.now();
                 self.sweep();
-                if self.has_work() && SystemClock.now() - began >= LONG_SWEEP {
+                if self.has_work() && SystemClock.now() - began >= LONG_SWEEP + self.gap() {
                     self.reinforce();
                 }
             }
@@ -164,14 +180,24 @@ impl Crew {
     /// Marks the stations whose sockets are ready, and waits for one if none is due. Returns false if another worker is at it.
     fn look(&self) -> bool {
         let Some(mut watching) = self.poll.try_lock() else { return false };
-        let (poll, events) = &mut *watching;
+        let (poll, events, pace) = &mut *watching;
+        match pace.pause(SystemClock.now()) {
+            Duration::ZERO => {}
+            _ if self.has_work() => return true,
+            pause => thread::sleep(pause),
+        }
         let sleep = |flags| (waiting(flags) == 0 && flags & STOPPED == 0).then_some(flags | ASLEEP);
         let timeout = self.flags.fetch_update(SeqCst, SeqCst, sleep).err().map(|_| Duration::ZERO);
         match poll.poll(events, timeout) {
             Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
             polled => polled.expect("a valid epoll descriptor does not fail"),
         }
-        self.looked_at.store(SystemClock.now().0, Relaxed);
+        let now = SystemClock.now();
+        self.looked_at.store(now.0, Relaxed);
+        // A look that had no room for all the sockets is repeated at once.
+        if (1..events.capacity()).contains(&events.iter().count()) {
+            pace.note(self.gap(), now);
+        }
         self.flags.fetch_and(!ASLEEP, SeqCst);
         for event in events.iter().filter(|event| event.token() != WAKER) {
             let station = (event.token().0 >> STATION_SHIFT).min(self.stations.len() - 1);
@@ -216,8 +242,9 @@ impl Crew {
         while !self.is_stopped() {
             thread::sleep(pause);
             let is_asleep = self.flags.load(SeqCst) & ASLEEP != 0;
-            pause = if is_asleep { WATCH_EVERY_MAX.min(2 * pause) } else { WATCH_EVERY_MIN };
-            if SystemClock.now() - Instant(self.looked_at.load(Relaxed)) >= WATCH_EVERY_MIN {
+            let patience = WATCH_EVERY_MIN + 2 * self.gap();
+            pause = if is_asleep { WATCH_EVERY_MAX.min(2 * pause) } else { patience };
+            if SystemClock.now() - Instant(self.looked_at.load(Relaxed)) >= patience {
                 self.reinforce();
             }
         }
@@ -229,7 +256,11 @@ mod tests {
     use std::sync::Barrier;
     use std::sync::mpsc::channel;
 
+    use mio::Interest;
+    use mio::net::UnixDatagram;
+
     use super::*;
+    use crate::pace::BURST;
 
     const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -251,6 +282,26 @@ mod tests {
         };
         // A worker that loses its core is rightly helped.
         assert!((0..1000).filter(is_handed_over).count() < 250);
+        crew.stop();
+    }
+
+    #[test]
+    fn a_flood_of_packets_takes_two_turns_in_a_round_trip() {
+        let (crew, (ended, turns)) = (Crew::new(1).unwrap(), channel());
+        let (sender, mut receiver) = UnixDatagram::pair().unwrap();
+        crew.registry().register(&mut receiver, Token(0), Interest::READABLE).unwrap();
+        crew.note_round_trip(2 * GATHER_MAX);
+        let turn = move |_, _: &Ready| {
+            ended.send(std::iter::from_fn(|| receiver.recv(&mut [0]).ok()).count()).is_err()
+        };
+        crew.start("test", turn).unwrap();
+        let (began, rounds) = (SystemClock.now(), 200);
+        // Without a pace each would take a few microseconds.
+        for _ in 0..rounds {
+            sender.send(&[7]).unwrap();
+            while turns.recv_timeout(PATIENCE).unwrap() == 0 {}
+        }
+        assert!(SystemClock.now() - began >= (rounds - BURST) * GATHER_MAX);
         crew.stop();
     }
 

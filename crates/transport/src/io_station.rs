@@ -104,7 +104,7 @@ impl<P: Policy> IoStation<P> {
             Callers::Servers => Vec::new(),
             callers => links.readable_if(callers == Callers::Clients),
         };
-        let mut events = Vec::new();
+        let mut events = Vec::with_capacity(2 * ready.len());
         let has_more = links.receive(&mut |event| events.push(event));
         events.extend(links.drain_ended());
         Received {
@@ -131,7 +131,15 @@ impl<P: Policy> IoStation<P> {
     }
 
     fn run_commands(&self, links: &mut Links<P>) {
-        let commands = std::mem::take(&mut *self.commands.lock());
+        let mut posted = self.commands.lock();
+        if posted.is_empty() {
+            drop(posted);
+            return links.flush();
+        }
+        // The next batch is likely to be as large.
+        let room = Vec::with_capacity(posted.len());
+        let commands = std::mem::replace(&mut *posted, room);
+        drop(posted);
         for command in commands {
             match command {
                 // Only replies and closes are posted here, so there is never a server to dial.

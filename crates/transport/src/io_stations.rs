@@ -8,6 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sixfold_machine::hash::HashMap;
@@ -95,6 +96,11 @@ impl<P: Policy> IoStations<P> {
 
     pub(crate) fn post_to_all(&self, command: impl Fn() -> Command<P>) {
         self.all.iter().for_each(|station| station.post(command()));
+    }
+
+    /// See [`Crew::note_round_trip`].
+    pub(crate) fn note_round_trip(&self, round_trip: Duration) {
+        self.all[FOR_SERVERS].crew().note_round_trip(round_trip);
     }
 
     /// See [`IoStation::dispatch`].

@@ -14,7 +14,7 @@
 //! | `links` | One thread's connections turn frames into events, and actions into frames |
 //! | `loopback` | A server's own machines reach it through queues in memory |
 //! | `read_ahead`, `io_station`, `io_stations` | Reading, writing and encryption happen outside the machine's mutex |
-//! | `readiness`, `crew` | As few threads as keep up wait for the sockets, and do the work |
+//! | `readiness`, `pace`, `crew` | As few threads as keep up wait for the sockets, and do the work |
 //! | `runtime` | The mutex that guards the machine, and what runs it |
 
 mod acceptor;
@@ -31,6 +31,7 @@ mod io_stations;
 mod links;
 mod loopback;
 mod memory;
+mod pace;
 mod peer_limits;
 mod pipe;
 mod policy;

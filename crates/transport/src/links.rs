@@ -13,7 +13,7 @@ mod standby;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::{Registry, Token};
 use sixfold_machine::hash::HashMap;
@@ -139,10 +139,11 @@ impl<P: Policy> Links<P> {
     pub(crate) fn handle_ready(&mut self, token: Token, readiness: Readiness) {
         let id = LinkId(token.0 as u64);
         let Some(link) = self.links.get_mut(&id) else { return };
-        if link.pipe.handle_ready(readiness) && !std::mem::replace(&mut link.in_readable, true) {
+        let (is_readable, has_room_again) = link.pipe.handle_ready(readiness);
+        if is_readable && !std::mem::replace(&mut link.in_readable, true) {
             self.readable.push_back(id);
         }
-        if !link.pipe.is_flushed() {
+        if has_room_again {
             self.flush_later(id);
         }
     }
@@ -334,6 +335,11 @@ impl<P: Policy> Links<P> {
             silent.extend((is_quiet || link.silent_ticks == Some(SILENT_TICKS_MAX)).then_some(id));
         }
         silent.into_iter().for_each(|id| self.fail(id, &Fault::Silent));
+    }
+
+    /// The round trip to the nearest server that is connected.
+    pub(crate) fn least_round_trip(&self) -> Option<Duration> {
+        self.servers.values().filter_map(|id| self.links.get(id)?.pipe.least_round_trip()).min()
     }
 
     pub(crate) fn count(&self) -> usize {

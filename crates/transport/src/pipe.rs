@@ -16,7 +16,7 @@ use socket2::SockRef;
 use crate::frame::Outbox;
 use crate::peer_limits::Share;
 use crate::readiness::Readiness;
-use crate::system::is_retransmitting;
+use crate::system::{is_retransmitting, least_round_trip};
 use crate::{Channel, FRAME_BYTES_MAX, Fault};
 
 /// A peer that leaves more than this unread is dropped, so that it cannot use up our memory.
@@ -92,6 +92,10 @@ impl Pipe {
         self.channel.as_ref().is_some_and(|channel| is_retransmitting(channel.lock().socket()))
     }
 
+    pub(crate) fn least_round_trip(&self) -> Option<Duration> {
+        self.channel.as_ref().map(|channel| least_round_trip(channel.lock().socket()))
+    }
+
     /// The channel, if it has lately brought a large message.
     pub(crate) fn streaming_channel(&self) -> Option<&Arc<Mutex<Channel>>> {
         self.channel.as_ref().filter(|channel| channel.lock().inbox().is_streaming())
@@ -106,11 +110,11 @@ impl Pipe {
         self.outbox.is_streaming() || self.streaming_channel().is_some()
     }
 
-    /// Notes what the socket is ready for, and returns whether there is something to receive.
-    pub(crate) fn handle_ready(&mut self, readiness: Readiness) -> bool {
-        self.is_full &= !readiness.is_writable;
+    /// Notes what the socket is ready for. Returns whether there is something to receive, and whether a write can go on.
+    pub(crate) fn handle_ready(&mut self, readiness: Readiness) -> (bool, bool) {
+        let has_room_again = readiness.is_writable && std::mem::take(&mut self.is_full);
         self.is_ending |= readiness.is_ending;
-        self.is_ending || readiness.is_readable
+        (self.is_ending || readiness.is_readable, has_room_again)
     }
 
     /// Reads once, delivers every whole frame, and returns whether the pipe needs another turn.

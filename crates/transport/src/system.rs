@@ -3,6 +3,7 @@
 use std::io;
 use std::net::TcpStream;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -47,14 +48,26 @@ pub(crate) fn retransmit_sooner(socket: &TcpStream) {
 
 /// Whether a packet has timed out, and none has been acknowledged since.
 pub(crate) fn is_retransmitting(socket: &TcpStream) -> bool {
-    // The start of `tcp_info`: two states, and the count of timeouts.
-    let mut info = [0_u8; 3];
+    // The count of timeouts follows two states.
+    tcp_info::<3>(socket)[2] > 0
+}
+
+/// The shortest round trip of the last few minutes. It is over an hour if none has been timed.
+pub(crate) fn least_round_trip(socket: &TcpStream) -> Duration {
+    // These bytes are `tcpi_min_rtt`, which the C library's header lacks.
+    let [.., a, b, c, d] = tcp_info::<152>(socket);
+    Duration::from_micros(u32::from_ne_bytes([a, b, c, d]).into())
+}
+
+/// The start of the kernel's `tcp_info`, or zeros.
+fn tcp_info<const BYTES: usize>(socket: &TcpStream) -> [u8; BYTES] {
+    let mut info = [0; BYTES];
     let (value, mut length) = (info.as_mut_ptr().cast(), info.len() as libc::socklen_t);
     // SAFETY: the socket is open, and the call writes at most `length` bytes at `value`, which outlives it.
     unsafe {
         libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut length)
     };
-    info[2] > 0
+    info
 }
 
 /// A timer that wakes the network thread. Any thread can set it without waking the network thread to do so.
@@ -106,4 +119,18 @@ pub fn raise_file_limit() {
 /// How many files this process may have open.
 pub(crate) fn file_limit() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_new_connection_knows_its_round_trip() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        assert!((Duration::from_micros(1)..Duration::from_secs(10)).contains(&least_round_trip(&socket)));
+    }
 }

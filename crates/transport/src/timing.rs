@@ -24,8 +24,12 @@ pub(crate) const BULK_SILENT_TICKS_MAX: u8 = 2;
 /// wait for any packet that is lost. With a shorter timeout, a delayed acknowledgement would pass for a loss.
 pub(crate) const RETRANSMIT_MIN: Duration = Duration::from_millis(50);
 
-/// A worker that takes this long over one sweep gets help. Until then, a busier server only has larger batches.
+/// A worker that takes this much longer over one sweep than work may gather gets help. Until then, a busier server
+/// only has larger batches.
 pub(crate) const LONG_SWEEP: Duration = Duration::from_micros(500);
+
+/// A busy server looks at its sockets only twice in the network's round trip, but at least this often.
+pub(crate) const GATHER_MAX: Duration = Duration::from_millis(1);
 
 /// How often the watchdog looks at a crew that is busy, and at one that is idle.
 pub(crate) const WATCH_EVERY_MIN: Duration = Duration::from_millis(1);

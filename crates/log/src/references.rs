@@ -111,6 +111,10 @@ impl References {
         self.all.get(&inode).map(Reference::wanted).unwrap_or_default()
     }
 
+    pub(crate) fn has_open_file(&self, set: SetId) -> bool {
+        self.vouches.has_open_file(set)
+    }
+
     pub(crate) fn is_sure(&self, inode: InodeId, flags: Flags, now: Instant) -> bool {
         self.all.get(&inode).is_some_and(|reference| {
             reference.has_read(flags) && reference.is_in_touch(self.vouches.of(inode.set(), now), now)
@@ -356,7 +360,7 @@ impl References {
         if self.untold.first().is_some_and(|(due, _)| now >= *due) {
             self.tell_due(sessions, now);
         }
-        for set in self.vouches.take_changed_sets(now) {
+        for set in self.vouches.take_changed_sets(sessions, now) {
             for inode in self.of_set(set) {
                 self.assess(inode, now);
             }

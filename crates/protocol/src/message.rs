@@ -70,6 +70,8 @@ pub enum Request {
     },
     /// The client counts on no vouch that it has been sent, so a notice need wait only for its sweep.
     EndVouch,
+    /// The client has no open file in this set, and opens none until its next ping, which comes within this time.
+    Doze(Duration),
 }
 
 impl Request {
@@ -433,7 +435,7 @@ pub enum Reply {
     /// The server has the [`Request::References`] with this number.
     Referenced(u64),
     /// The answers that follow rest on nothing later than this.
-    Progress(Box<SetProgress>),
+    Progress(Arc<SetProgress>),
     /// Replaces the list of the groups that the server's home has handed over.
     HandsOver(Heirs),
 }

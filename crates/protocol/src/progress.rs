@@ -2,6 +2,8 @@
 //!
 //! It goes ahead of the answer on the same connection, and only if it has changed since that connection last had it.
 
+use std::sync::Arc;
+
 use serde::Deserialize;
 
 use crate::generation::Synced;
@@ -34,7 +36,7 @@ impl Progress {
 /// The connections that have had the latest progress.
 #[derive(Default)]
 pub struct Informed {
-    latest: SetProgress,
+    latest: Arc<SetProgress>,
     links: HashSet<LinkId>,
 }
 
@@ -47,7 +49,8 @@ impl Informed {
         outgoing: impl Iterator<Item = Action>,
         actions: &mut Vec<Action>,
     ) {
-        if std::mem::replace(&mut self.latest, progress) != progress {
+        if *self.latest != progress {
+            self.latest = Arc::new(progress);
             self.links.clear();
         }
         for action in outgoing {
@@ -56,7 +59,7 @@ impl Informed {
                 && needs(*link, reply)
                 && self.links.insert(*link)
             {
-                actions.push(Action::Reply(*link, Reply::Progress(Box::new(progress))));
+                actions.push(Action::Reply(*link, Reply::Progress(self.latest.clone())));
             }
             actions.push(action);
         }

@@ -23,8 +23,10 @@ pub(crate) struct Told {
 impl Told {
     /// Notes a count that is about to be sent to the client.
     pub(crate) fn note(&mut self, client: ClientId, batches: u64) {
-        if let Some(earlier) = self.by_client.insert(client, batches) {
-            self.by_batches.remove(&(earlier, client));
+        match self.by_client.insert(client, batches) {
+            Some(earlier) if earlier == batches => return,
+            Some(earlier) => _ = self.by_batches.remove(&(earlier, client)),
+            None => {}
         }
         self.by_batches.insert((batches, client));
         if self.by_batches.len() > CLIENTS_MAX

@@ -57,6 +57,7 @@ impl Validator {
             Request::Ping(asked) => lease(asked),
             Request::Goodbye
             | Request::EndVouch
+            | Request::Doze(_)
             | Request::RenewReadLeases(_)
             | Request::Stints { slot: _, back_from: _ } => Ok(()),
             Request::References { serial: _, references } => {

@@ -28,7 +28,7 @@ crate::encoded! {
 forms! {
     enum Request for message::Request {
         0 Hello(0 hello: Hello), 1 Ping(0 lease: Lease), 2 Goodbye,
-        14 References { 0 serial: Option<u64>, 1 references: Vec<(InodeId, Flags)> }, 15 EndVouch,
+        14 References { 0 serial: Option<u64>, 1 references: Vec<(InodeId, Flags)> }, 15 EndVouch, 140 Doze(0 next_ping_within: Duration),
         4 Inode(0 inode: InodeId, 1 request: InodeRequest), 5 Query(0 serial: u64, 1 query: Query),
         6 HeldAdvisoryLocks(0 held_advisory_locks: HeldAdvisoryLocks), 7 RenewReadLeases(0 from: Instant),
         8 BulkFetch(0 fetch: BulkFetch), 9 Surrender(0 server: ServerId, 1 surrender: Surrender),
@@ -119,7 +119,7 @@ forms! {
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
         30 Stints(0 slot: u16, 1 stints: Vec<Stint>), 16 Referenced(0 serial: u64), 20 Admission(0 admission: Admission),
-        12 Progress(0 progress: Box<[Option<Progress>; 6]>), 130 HandsOver(0 heirs: Map<u16, u16>),
+        12 Progress(0 progress: Shared<[Option<Progress>; 6]>), 130 HandsOver(0 heirs: Map<u16, u16>),
     }
     struct Progress for progress::Progress { 0 stint: u32, 1 synced: Synced, 2 receipt: Option<OpId> }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }

@@ -8,6 +8,7 @@ mod blackouts;
 mod catching_up;
 mod contended_names;
 mod disputes;
+mod dozing;
 mod errands;
 mod failover;
 mod hand_overs;

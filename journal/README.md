@@ -29,6 +29,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [dead-relays](decisions/dead-relays.md) | A dead client's write that lands late | current |
 | [disputed-commits](decisions/disputed-commits.md) | Keeping a disputed commit aside | superseded |
 | [diverged-stores](decisions/diverged-stores.md) | When a diverged store may catch up | current |
+| [dozing](decisions/dozing.md) | A mount dozes at the sets that it does not use | current |
 | [drives](decisions/drives.md) | Drives lie behind the flash | current |
 | [encryption](decisions/encryption.md) | Encryption: rustls for the records, and handshakes on other threads | current |
 | [errands](decisions/errands.md) | A crowded directory's home drives its changes | current |
@@ -39,6 +40,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [forecasting-hidden-writes](decisions/forecasting-hidden-writes.md) | Forecasting a hidden write | superseded |
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
 | [fuseblk](decisions/fuseblk.md) | Mounting as `fuseblk`, so that `syncfs` waits | current |
+| [gathering](decisions/gathering.md) | A busy server lets its work gather | current |
 | [glances](decisions/glances.md) | What a request costs the mount | current |
 | [hand-overs](decisions/hand-overs.md) | A home with a queue hands groups over | current |
 | [handoff](decisions/handoff.md) | Handing the lock on, and what goes in a record | current |

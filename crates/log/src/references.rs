@@ -107,8 +107,20 @@ impl References {
         (told - wanted).contains(Flags::KEEPS)
     }
 
+    /// Tells the servers of flags that a user is about to want. They stay as those of a user that has just gone.
+    pub(crate) fn tell_ahead(&mut self, sessions: &mut Sessions, inode: InodeId, flags: Flags, now: Instant) {
+        sessions.need(inode.set(), now);
+        self.add(inode, flags, false, now);
+        self.tell(sessions, [inode]);
+        self.remove(sessions, inode, flags, now);
+    }
+
     pub(crate) fn wanted(&self, inode: InodeId) -> Flags {
         self.all.get(&inode).map(Reference::wanted).unwrap_or_default()
+    }
+
+    pub(crate) fn has_open_file(&self, set: SetId) -> bool {
+        self.vouches.has_open_file(set)
     }
 
     pub(crate) fn is_sure(&self, inode: InodeId, flags: Flags, now: Instant) -> bool {
@@ -356,7 +368,7 @@ impl References {
         if self.untold.first().is_some_and(|(due, _)| now >= *due) {
             self.tell_due(sessions, now);
         }
-        for set in self.vouches.take_changed_sets(now) {
+        for set in self.vouches.take_changed_sets(sessions, now) {
             for inode in self.of_set(set) {
                 self.assess(inode, now);
             }

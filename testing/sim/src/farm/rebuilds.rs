@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use sixfold_disk::Snapshot;
+use sixfold_disk::{MemoryDisk, Snapshot};
 use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
 use sixfold_fs::ops::SetAttrs;
 use sixfold_fs::{Client, Error, Locking, LogError};
@@ -15,7 +15,8 @@ use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::salvage::Plan;
-use sixfold_protocol::{InodeId, SET_SIZE, STRIPE, SetId, WallTime};
+use sixfold_protocol::{InodeId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId, WallTime};
+use sixfold_store::{Identity, Options, Store};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, both_ways, create, on_cases, outcome};
 use crate::Verdict;
@@ -377,9 +378,14 @@ fn copies_that_are_left(farm: &mut Farm, file: InodeId) -> [ReplicaState; 4] {
     })
 }
 
-/// Whether a file has a committed version of which the four stores that are left have too few fragments.
-fn is_short_of_fragments(farm: &mut Farm, file: InodeId) -> bool {
-    let copies = copies_that_are_left(farm, file);
+/// Whether a file has a committed version that one of these folders, of servers 2 to 5, has never synced.
+fn is_short_of_fragments(folders: &[Snapshot; 4], file: InodeId) -> bool {
+    let copies = Vec::from_iter((2..).zip(folders).map(|(server, folder)| {
+        let disk = MemoryDisk::new();
+        disk.restore(folder);
+        let identity = Identity { volume: VolumeId(1), server: ServerId(server) };
+        Store::open(disk, identity, Options::default()).unwrap().replica(file).unwrap().replica_state
+    }));
     copies.iter().any(|one| copies.iter().any(|other| one.last < other.committed))
 }
 
@@ -482,16 +488,22 @@ fn two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage() {
     on_cases(24, |seed| {
         let mut farm = Farm::new(seed);
         let sizes = lose_power_under_load(&mut farm, None);
-        let lost = farm.world.drive(1).disk.snapshot();
+        let [lost, left @ ..] = [1, 2, 3, 4, 5].map(|server| farm.world.drive(server).disk.snapshot());
+        let put_back = |farm: &mut Farm| {
+            farm.world.stop(1, Stop::PowerCut);
+            farm.world.drive(1).disk.restore(&lost);
+            farm.world.start(1);
+        };
         start_with_two_new_disks(&mut farm);
         if let Err(waits) = farm.await_health() {
-            // About one set in thirty has a commit on only three stores.
+            // About one set in thirty has a commit on only three stores. The fourth soon takes its version with no
+            // fragment, so only the folders from before the start can show that.
             assert!(waiting.fetch_add(1, Ordering::Relaxed) < 4, "too many sets wait: {waits}");
-            return sizes
-                .iter()
-                .any(|(file, _)| is_short_of_fragments(&mut farm, *file))
-                .then_some(())
-                .ok_or(waits);
+            if !sizes.iter().any(|(file, _)| is_short_of_fragments(&left, *file)) {
+                return Err(waits);
+            }
+            put_back(&mut farm);
+            farm.await_health()?;
         }
         let mount = farm.mount();
         let check = |farm: &mut Farm, (file, size): (InodeId, usize)| {
@@ -507,9 +519,7 @@ fn two_disks_that_are_lost_under_load_are_rebuilt_with_no_salvage() {
         farm.await_health()?;
         assert!(is_undecided(&mut farm, first.0) && check(&mut farm, first).is_err());
         if seed % 2 == 0 {
-            farm.world.stop(1, Stop::PowerCut);
-            farm.world.drive(1).disk.restore(&lost);
-            farm.world.start(1);
+            put_back(&mut farm);
         } else {
             farm.salvage();
         }

@@ -452,7 +452,6 @@ fn streams_that_outlast_the_flash_wait_for_the_drives_and_small_writes_do_not() 
     });
     streams.into_iter().for_each(|stream| assert_eq!(farm.wait(stream, 60 * SECOND), Some(Ok(()))));
     let slowest = slowest([&appends]);
-    println!("slowest {slowest:?} at {:?}", farm.world.now());
     assert!(slowest < SECOND / 10, "a small write has taken {slowest:?}");
     for (file, call) in files.into_iter().flat_map(|file| [(file, 0), (file, CALLS - 1)]) {
         let read =

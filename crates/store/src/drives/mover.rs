@@ -61,6 +61,8 @@ struct Resting {
     until: Instant,
     /// Flash addresses rise with time, so those below this one have rested by then.
     flash_end: u64,
+    /// Where a long run had come to when the last search ended. Its rest moves too, however short that is.
+    long_run_end: Option<(InodeId, u64)>,
 }
 
 /// Rows whose fragments are to lie together.
@@ -105,7 +107,12 @@ pub(super) struct Move {
 impl Mover {
     pub(super) fn add(&mut self, keys: Keys, until: Instant, flash_end: u64) {
         self.waiting_ranges += keys.len();
-        self.waiting.extend((!keys.is_empty()).then_some(Resting { keys, until, flash_end }));
+        self.waiting.extend((!keys.is_empty()).then_some(Resting {
+            keys,
+            until,
+            flash_end,
+            long_run_end: None,
+        }));
         if self.waiting_ranges > WAITING_RANGES_MAX {
             (self.waiting, self.waiting_ranges) = Default::default();
             self.add(all_spans(), until, flash_end);
@@ -116,7 +123,8 @@ impl Mover {
     pub(super) fn survey(&mut self, now: Instant, rested_below: u64) -> bool {
         let may_begin = self.survey.is_none() && !self.is_searching;
         if may_begin {
-            self.survey = Some(Resting { keys: all_spans(), until: now, flash_end: rested_below });
+            self.survey =
+                Some(Resting { keys: all_spans(), until: now, flash_end: rested_below, long_run_end: None });
         }
         may_begin
     }
@@ -192,6 +200,10 @@ fn all_spans() -> Keys {
     kept::all_spans_from(&[]).into()
 }
 
+fn owner(key: &[u8]) -> InodeId {
+    row::inode_in_bucket(key).unwrap_or(InodeId::END)
+}
+
 impl Piece {
     fn addresses(&self) -> impl Iterator<Item = Range<u64>> {
         self.rows.iter().filter_map(|(_, span)| span.addresses())
@@ -203,15 +215,17 @@ impl Search {
         let mut rows = 0;
         while let Some(keys) = self.resting.keys.pop_front() {
             // The latest neighbouring rows on flash that are not in a piece yet, and how far their run has come.
-            let (mut run, mut run_end, mut run_stripes) = (Vec::<(Bytes, Span)>::new(), None, 0);
+            let (mut run, mut run_end, mut run_stripes) =
+                (Vec::<(Bytes, Span)>::new(), self.resting.long_run_end.take(), self.stripes_min);
             for row in storage.scan(keys.clone()) {
                 let (key, value) = row?;
                 rows += 1;
                 if run.is_empty() && (rows > SEARCHED_ROWS_MAX || self.pieces.len() > PIECES_MAX) {
+                    self.resting.long_run_end = run_end.filter(|_| run_stripes >= self.stripes_min);
                     self.resting.keys.push_front(key.to_vec()..keys.end);
                     return Ok(());
                 }
-                let (inode, span) = (row::inode_in_bucket(&key), kept::span_in(storage, &key, &value)?);
+                let (inode, span) = (owner(&key), kept::span_in(storage, &key, &value)?);
                 let Some(stored) = span.addresses().filter(|stored| !self.claimed.overlaps(stored)) else {
                     run.clear();
                     continue;
@@ -264,11 +278,12 @@ impl Move {
     /// The outer error is the index's, and the inner the drive's. A row with a bad fragment stays where it is.
     pub(super) fn run(&mut self, storage: &Storage, bay: &dyn Bay, drive: Label) -> Result<io::Result<()>> {
         let mut pack = Pack::at(self.address);
-        let owner = |(key, _): &(Bytes, Span)| row::inode_in_bucket(key).unwrap_or(InodeId::END);
-        for rows in
-            self.piece.rows.chunk_by(|a, b| owner(a) == owner(b) && a.1.stripes.end <= b.1.stripes.start)
+        for rows in self
+            .piece
+            .rows
+            .chunk_by(|a, b| owner(&a.0) == owner(&b.0) && a.1.stripes.end <= b.1.stripes.start)
         {
-            let (inode, mut current) = (owner(&rows[0]), Vec::new());
+            let (inode, mut current) = (owner(&rows[0].0), Vec::new());
             // The blocks of a row that has changed since the search may have been punched out.
             for (key, span) in rows {
                 if kept::span_at(storage, key)?.as_ref() == Some(span) {

@@ -356,7 +356,7 @@ impl Drives {
     fn poll_upkeep(&mut self, may_free: bool) -> Option<DriveWork> {
         for (name, state) in &mut self.bays {
             let Some(look_at) = state.look_at else { continue };
-            let drive = state.holds.ok().and_then(|id| Some((id, self.drives.get_mut(&id)?)));
+            let drive = state.holds.ok().and_then(|id| Some((id, self.drives.get(&id)?)));
             let task = drive.and_then(|(id, drive)| {
                 let label = drive.found?.label;
                 let Some(files) = drive.files.as_ref().filter(|_| self.now < drive.list_at) else {
@@ -372,7 +372,12 @@ impl Drives {
             });
             if task.is_some() || look_at <= self.now {
                 state.look_at = None;
-                return Some(DriveWork::Bay(Box::new(BayJob::new(name, &state.bay, task))));
+                return Some(DriveWork::Bay(Box::new(BayJob::new(
+                    name,
+                    &state.bay,
+                    drive.map(|it| it.1),
+                    task,
+                ))));
             }
         }
         None
@@ -399,7 +404,7 @@ impl Drives {
         let state = self.bays.get_mut(name)?;
         state.look_at = None;
         let task = Task::Move(label, Move::new(piece, address, guard()));
-        Some(DriveWork::Bay(Box::new(BayJob::new(name, &state.bay, Some(task)))))
+        Some(DriveWork::Bay(Box::new(BayJob::new(name, &state.bay, Some(drive), Some(task)))))
     }
 
     /// `dead` gets the rest of each piece's last block.

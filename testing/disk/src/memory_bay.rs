@@ -67,6 +67,11 @@ impl MemoryBay {
         std::mem::replace(&mut contents.drive, drive)
     }
 
+    /// Puts a copy of the whole device in its place, which no look can tell from the drive itself.
+    pub fn revert(&self, copy: Option<MemoryDrive>) {
+        self.0.lock().drive = copy;
+    }
+
     /// A copy of the drive that is there.
     pub fn copy(&self) -> Option<MemoryDrive> {
         self.0.lock().drive.clone()
@@ -141,6 +146,10 @@ impl Bay for MemoryBay {
         let contents = &mut *self.0.lock();
         contents.answer()?;
         Ok(contents.drive(drive)?.segments.iter().map(|(number, (length, _))| (*number, *length)).collect())
+    }
+
+    fn length(&self, drive: Label, segment: u64) -> io::Result<u64> {
+        Ok(self.segments(drive)?.get(&segment).copied().unwrap_or(0))
     }
 
     fn read(&self, drive: Label, segment: u64, offsets: Range<u64>, _: Cache) -> io::Result<Blocks> {

@@ -55,6 +55,8 @@ pub trait Bay: Send + Sync {
     fn look(&self) -> io::Result<Option<Found>>;
     /// The length of each segment, by number.
     fn segments(&self, drive: Label) -> io::Result<BTreeMap<u64, u64>>;
+    /// The length of one, which is 0 if it is missing.
+    fn length(&self, drive: Label, segment: u64) -> io::Result<u64>;
     /// Reads whole blocks of a segment. Holes, what lies past the end, and a file that is missing give zeros.
     fn read(&self, drive: Label, segment: u64, offsets: Range<u64>, cache: Cache) -> io::Result<Blocks>;
     /// Writes and syncs at the end of a segment, and fails with `NotFound` unless that is at `offset`.

@@ -112,6 +112,11 @@ impl Bay for FolderBay {
         Ok(lengths)
     }
 
+    fn length(&self, drive: Label, segment: u64) -> io::Result<u64> {
+        let path = self.path_of(drive, segment);
+        self.threads.call(READ_PATIENCE, move || Ok(if_found(path.metadata())?.map_or(0, |it| it.len())))
+    }
+
     fn read(&self, drive: Label, segment: u64, offsets: Range<u64>, cache: Cache) -> io::Result<Blocks> {
         let path = self.path_of(drive, segment);
         self.threads.call(READ_PATIENCE, move || {

@@ -1,9 +1,10 @@
 //! One job on one bay: a task if there is any, and then a look.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use super::Drive;
 use super::mover::Move;
 use crate::disk::{Bay, Found, Label};
 use crate::error::Result;
@@ -15,6 +16,8 @@ pub(crate) struct BayJob {
     pub(super) name: String,
     bay: Arc<dyn Bay>,
     pub(super) task: Option<Task>,
+    /// The drive that is thought to be there, its newest segment, and the length of that.
+    newest: Option<(Label, u64, u64)>,
     pub(super) outcome: io::Result<()>,
     pub(super) look: io::Result<Option<Found>>,
 }
@@ -35,13 +38,25 @@ impl Task {
 }
 
 impl BayJob {
-    pub(super) fn new(name: &str, bay: &Arc<dyn Bay>, task: Option<Task>) -> Self {
-        Self { name: name.into(), bay: bay.clone(), task, outcome: Ok(()), look: Ok(None) }
+    pub(super) fn new(name: &str, bay: &Arc<dyn Bay>, drive: Option<&Drive>, task: Option<Task>) -> Self {
+        let newest = drive.and_then(|drive| {
+            let (&segment, &length) = drive.files.as_ref()?.last_key_value()?;
+            Some((drive.found?.label, segment, length))
+        });
+        Self { name: name.into(), bay: bay.clone(), task, newest, outcome: Ok(()), look: Ok(None) }
     }
 
     /// Only an error of the index is returned. No drive's can stop the store.
     pub(super) fn run(&mut self, storage: &Storage) -> Result<()> {
         let bay = &*self.bay;
+        // A copy of the whole device has the same stamp. If it lacks anything, it lacks the newest piece.
+        if let Some((drive, segment, length)) = self.newest
+            && bay.length(drive, segment).is_ok_and(|found| found < length)
+        {
+            let is_old = || io::Error::new(ErrorKind::NotFound, "it lacks what was last written to it");
+            (self.outcome, self.look) = (Err(is_old()), Err(is_old()));
+            return Ok(());
+        }
         self.outcome = match &mut self.task {
             None => Ok(()),
             Some(Task::List(drive, files)) => bay.segments(*drive).map(|listed| *files = listed),

@@ -216,6 +216,19 @@ fn an_old_copy_of_a_drive_is_noticed_and_what_it_has_is_kept() {
 }
 
 #[test]
+fn an_old_image_of_a_drive_that_is_mounted_between_two_looks_is_noticed_at_the_next() {
+    let mut rig = Rig::new(1);
+    let image = rig.bays[0].copy();
+    write_file(&mut rig.store, FILE, 0..STRIPES);
+    rig.pass(60);
+    rig.bays[0].revert(image);
+    rig.pass(1);
+    assert!(rig.store.may_lack_fragments());
+    assert_eq!(rig.rebuild(), STRIPES);
+    rig.assert_whole();
+}
+
+#[test]
 fn a_drive_that_is_drained_or_fails_a_write_is_emptied_without_any_peer() {
     for (fault, state) in [(None, DriveState::Draining), (Some(DriveFault::FailsWrites), DriveState::Failing)]
     {

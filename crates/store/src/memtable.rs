@@ -319,7 +319,9 @@ impl Delta {
     ) -> Metadata {
         let Change { metadata, items, holes, runs, receipts: _, dependencies: _, debts: _ } = change;
         if !self.moved.is_empty() {
-            not_empty(runs.spans().chain(holes.clone())).for_each(|stripes| self.moved.remove(stripes));
+            // After a restart, the runs lack the bulk fragments.
+            let written = runs.spans().chain(bulk.iter().map(|span| span.stripes.clone()));
+            not_empty(written.chain(holes.clone())).for_each(|stripes| self.moved.remove(stripes));
         }
         let spans =
             runs.into_iter().map(|(first, run)| Span::in_memory(first, version.stripe_version(), run));

@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_disk::MemoryDisk;
+use sixfold_protocol::entry::Change;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::item::Key;
-use sixfold_protocol::metadata::Life;
+use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::snapshot::Eras;
 use sixfold_protocol::{InodeId, Instant, STRIPE};
-use sixfold_store::{At, Done, Options, Store, WalRecord};
+use sixfold_store::{At, Done, Options, Patch, Store, WalRecord};
 
 use crate::model::{Model, stripes_of};
 use crate::random::{records, seeds};
-use crate::support::{FILE, OTHER, entry, is_extent_store, open_with, rest, run_jobs};
+use crate::support::*;
 
 struct Inode {
     head: Model,
@@ -70,6 +71,29 @@ fn kept_versions_never_change_and_give_all_their_room_back() {
         assert_eq!(run.store.stats().held.tombstones, 2);
         assert!(run.store.kept_in_index((Era(0), InodeId(0)), Era(u32::MAX), 1).load().unwrap().is_empty());
     }
+}
+
+/// The WAL has a large write without its fragments, so replay must not take its stripes for those that were only stored afresh.
+#[test]
+fn a_kept_version_outlasts_a_repair_and_then_a_large_write_and_a_power_cut() {
+    let disk = MemoryDisk::new();
+    let mut store = open_with(disk.clone(), Options::default());
+    let write = |seq, era, stripes: Range<u64>| {
+        let mut metadata = Metadata { length: 100 * STRIPE as u64, ..alive() };
+        metadata.tag.era = Era(era);
+        let runs = [(stripes.start, fragments(stripes, seq))].into_iter().collect();
+        WalRecord::Learn(entry(seq, Change { metadata, runs, ..Change::default() }))
+    };
+    sync(&mut store, FILE, write(1, 0, 0..64));
+    sync(&mut store, FILE, write(2, 1, 99..100));
+    rest(&mut store, &mut Instant(0));
+    let fragment_range = read(&mut store, FILE, 0..2);
+    sync(&mut store, FILE, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }));
+    sync(&mut store, FILE, write(3, 1, 0..64));
+    disk.power_cut(0);
+    let mut store = open_with(disk, Options::default());
+    let kept = store.fragments(FILE, At::Frozen(version(1)), 0..64).unwrap().unwrap();
+    assert!(joined(&kept.load().unwrap()) == fragments(0..64, 1));
 }
 
 impl Run {

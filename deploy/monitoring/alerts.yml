@@ -98,6 +98,20 @@ groups:
         annotations:
           summary: "The disk at {{ $labels.instance }} has {{ $value | humanizePercentage }} left."
           runbook: A full volume
+      - alert: SixfoldFlashIsNearlyFull
+        expr: sixfold_server_flash_free_bytes / sixfold_server_flash_bytes < 0.1 and on (instance) sixfold_drive_bytes
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The flash at {{ $labels.instance }} has {{ $value | humanizePercentage }} left, so small files move to its drives."
+          runbook: A drive fails, or the flash fills
+      - alert: SixfoldDriveHasFailed
+        expr: sixfold_drive_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Drive {{ $labels.drive }} at {{ $labels.instance }} is missing, hangs, or has failed a write."
+          runbook: A drive fails, or the flash fills
       - alert: SixfoldProgramsGetErrors
         expr: increase(sixfold_mount_failures_total[5m]) > 0
         labels: {severity: critical}

@@ -69,6 +69,8 @@ impl Query {
             | Self::Debts(_)
             | Self::Arrears(_)
             | Self::Stints { .. }
+            | Self::CopyMany(_)
+            | Self::Owed(_)
             | Self::Kept(..)
             | Self::Probe(_)
             | Self::Surrender(_) => Role::Server(ServerId(0)),

@@ -19,6 +19,13 @@ pub struct DriveHealth {
     pub owed_bytes: u64,
 }
 
+impl DriveHealth {
+    /// Whether it needs an operator, because it is missing or has failed a write.
+    pub fn has_failed(&self) -> bool {
+        self.state == DriveState::Failing || self.state == DriveState::Away && self.held_bytes > 0
+    }
+}
+
 /// What a server makes of a drive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

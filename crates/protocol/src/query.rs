@@ -1,5 +1,6 @@
 //! Questions that need no lock. Servers ask them of each other to heal, and operators to see.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +33,9 @@ const NUMBERS_TOGETHER: u64 = 256;
 
 /// The most inodes that one [`Query::Inspect`] may ask about.
 pub const INSPECT_MAX: usize = 512;
+
+/// The most reads in one [`Query::CopyMany`].
+pub const COPIES_MAX: usize = 256;
 
 /// A client's advisory locks lapse once so many servers find it [absent](Inspected::absent), and five have
 /// [missed](Inspected::missed) it. So a client that can read, which takes four servers, never loses them.
@@ -104,6 +108,10 @@ pub enum Query {
     Inspect(Vec<InodeId>),
     /// Reads part of an inode at a version that will never be dropped, or at a later one that is committed.
     Copy(InodeId, Version, Want),
+    /// Several of those at once. Together they want no more fragments than one may.
+    CopyMany(Vec<Wanted>),
+    /// Asks for the next stripes whose fragments the server has lost with a drive, from the start or from a cursor that it gave.
+    Owed(Bytes),
     /// Tells the server which eras are dead, and asks what it knows.
     Eras(Eras),
     /// Takes a step of the cut that ends this era.
@@ -130,6 +138,17 @@ pub enum Query {
     Probe(Bytes),
     /// Passes on what a client could not tell the server itself.
     Surrender(Surrender),
+}
+
+/// What one [`Query::Copy`] would ask for.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Wanted {
+    /// The inode.
+    pub inode: InodeId,
+    /// The oldest version that will do.
+    pub oldest: Version,
+    /// The part.
+    pub want: Want,
 }
 
 /// What makes a probe and its answer too large for one packet of 1,500 bytes. A path whose MTU is set wrongly would
@@ -167,6 +186,10 @@ pub enum Answer {
     Inspected(Vec<Inspected>),
     /// To [`Query::Copy`]: the version that was read, and the data.
     Copied(Version, Data),
+    /// To [`Query::CopyMany`], in the order asked. If they are large, the answer has only the first few.
+    CopiedMany(Vec<Option<(Version, Data)>>),
+    /// To [`Query::Owed`]: the stripes, and where to go on.
+    Owed(Vec<(InodeId, Range<u64>)>, Option<Bytes>),
     /// To [`Query::Eras`].
     Eras(Eras),
     /// To [`Query::Frozen`].
@@ -312,6 +335,15 @@ pub struct Health {
     /// Its drives. `space` counts those that work.
     #[serde(default)]
     pub drives: Vec<crate::drive::DriveHealth>,
+    /// About how many bytes of fragments it has, on flash and on drives.
+    #[serde(default)]
+    pub stored_bytes: u64,
+    /// The size of its data folder's disk alone.
+    #[serde(default)]
+    pub flash_bytes: u64,
+    /// The room for new data there.
+    #[serde(default)]
+    pub flash_free_bytes: u64,
 }
 
 impl Health {
@@ -357,6 +389,16 @@ impl Health {
     /// Whether it is time to delete files or add a set.
     pub fn is_nearly_full(&self) -> bool {
         self.space.free_bytes < self.space.total_bytes / NEARLY_FULL_SHARE
+    }
+
+    /// Whether it has drives, and so little flash left that they have to take small files too.
+    pub fn is_short_of_flash(&self) -> bool {
+        !self.drives.is_empty() && self.flash_free_bytes < self.flash_bytes / NEARLY_FULL_SHARE
+    }
+
+    /// The bytes that it has lost with drives, and has yet to rebuild.
+    pub fn owed_bytes(&self) -> u64 {
+        self.drives.iter().fold(0, |sum, drive| sum.saturating_add(drive.owed_bytes))
     }
 
     /// How many inodes are ruined, unrepairable or disputed.

@@ -18,7 +18,7 @@ use crate::sync_point::SyncPoint;
 use crate::{Result, queries};
 
 /// Bounds the memory that the rows of inventories take.
-const INVENTORIES_MAX: usize = 64;
+const INVENTORIES_MAX: usize = 128;
 
 /// The kinds of job that must not wait for each other. Each needs threads of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,8 +49,8 @@ enum DiskWork {
     Store(sixfold_store::Job, Option<Instant>),
     Read(Queued),
     Inventory(Lister, Deferred<InventoryRows>),
-    /// The answer to the query with this number.
-    Answer(LinkId, u64, Deferred<Answer>),
+    /// The answer to the query with this number, and what it shows.
+    Answer(LinkId, u64, Deferred<Answer>, SyncPoint),
     /// A read for a healing task, which is sent the result.
     ForTask(Box<dyn FnOnce() + Send>),
 }
@@ -68,7 +68,7 @@ enum Finished {
     Store(sixfold_store::Done, Option<Instant>),
     Read(ReadRequest, Result<Data>, Instant),
     Inventory(Lister, Result<InventoryRows>),
-    Answer(LinkId, u64, Result<Answer>),
+    Answer(LinkId, u64, Result<Answer>, SyncPoint),
     ForTask,
 }
 
@@ -81,7 +81,9 @@ impl Job {
                 Finished::Read(reader, read.load(), asked_at)
             }
             DiskWork::Inventory(lister, rows) => Finished::Inventory(lister, rows.load()),
-            DiskWork::Answer(link, serial, answer) => Finished::Answer(link, serial, answer.load()),
+            DiskWork::Answer(link, serial, answer, shown) => {
+                Finished::Answer(link, serial, answer.load(), shown)
+            }
             DiskWork::ForTask(read) => {
                 read();
                 Finished::ForTask
@@ -122,8 +124,14 @@ impl DiskJobs {
     }
 
     /// Likewise.
-    pub(crate) fn add_answer(&mut self, link: LinkId, serial: u64, answer: Deferred<Answer>) -> bool {
-        self.add_listing(DiskWork::Answer(link, serial, answer))
+    pub(crate) fn add_answer(
+        &mut self,
+        link: LinkId,
+        serial: u64,
+        answer: Deferred<Answer>,
+        shown: SyncPoint,
+    ) -> bool {
+        self.add_listing(DiskWork::Answer(link, serial, answer, shown))
     }
 
     fn add_listing(&mut self, work: DiskWork) -> bool {
@@ -179,9 +187,11 @@ impl DiskJobs {
             }
             Finished::Read(reader, data, asked_at) => {
                 let took = cx.now - asked_at;
-                self.disk_time.note(took, cx.now);
-                if is_slow(took) {
-                    stalls.report(Wait::Read, cx.now, || reader.explain_wait(cx, took));
+                if reader.is_timed(cx.store) {
+                    self.disk_time.note(took, cx.now);
+                    if is_slow(took) {
+                        stalls.report(Wait::Read, cx.now, || reader.explain_wait(cx, took));
+                    }
                 }
                 reads.finish(cx, reader, data?);
                 Ok(())
@@ -193,9 +203,9 @@ impl DiskJobs {
                 reads.answer(cx, link, serial, answer, shown);
                 Ok(())
             }
-            Finished::Answer(link, serial, answer) => {
+            Finished::Answer(link, serial, answer, shown) => {
                 self.inventories -= 1;
-                reads.answer(cx, link, serial, answer?, SyncPoint::default());
+                reads.answer(cx, link, serial, answer?, shown);
                 Ok(())
             }
             Finished::ForTask => Ok(()),

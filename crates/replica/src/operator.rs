@@ -14,7 +14,7 @@ use crate::locks::LockTable;
 use crate::queries::as_many_as_fit;
 
 pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Health {
-    let held = cx.store.stats().held;
+    let (held, (flash_bytes, flash_free_bytes)) = (cx.store.stats().held, cx.store.flash_space());
     Health {
         participation: cx.peering.participation(),
         loss: cx.peering.loss(),
@@ -53,6 +53,9 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         obstacle: backlog.obstacle.clone(),
         is_left_behind: cx.peering.was_left_behind(),
         drives: cx.store.drives(),
+        stored_bytes: cx.store.stored_bytes(),
+        flash_bytes,
+        flash_free_bytes,
         reads_fail: cx.store.reads_fail(),
         space: cx.room.space(cx.store, cx.now),
     }

@@ -16,6 +16,7 @@ use crate::{Result, invariants};
 pub(crate) fn shown_by(query: &Query, store: &Store, set: SetId) -> SyncPoint {
     match query {
         Query::Compare(_) => SyncPoint::all(store),
+        Query::CopyMany(reads) => SyncPoint::of(store, &Vec::from_iter(reads.iter().map(|read| read.inode))),
         Query::Inspect(inodes) => SyncPoint::of(store, inodes),
         Query::RecoveryEntry(inode) | Query::Kept(inode, _) => SyncPoint::of(store, &[*inode]),
         // The announcement of an era is logged under the counter's id.

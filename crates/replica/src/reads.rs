@@ -14,10 +14,10 @@ use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{BulkFetch, Data, InodeReply, Reply, Want};
-use sixfold_protocol::query::Answer;
+use sixfold_protocol::query::{Answer, Wanted};
 use sixfold_protocol::relay::{Finding, Question, Subject};
 use sixfold_protocol::{ClientId, InodeId, Instant, Version, wire};
-use sixfold_store::{At, Deferred};
+use sixfold_store::{At, Deferred, Store};
 
 use crate::context::Context;
 use crate::jobs::JobQueue;
@@ -29,6 +29,8 @@ const HELD_ANSWERS_MAX: usize = 512;
 /// A page's size is known only once it has been read, and one item may take megabytes. So only
 /// this many pages of an inode are read at a time.
 const PAGES_AT_ONCE: usize = 2;
+/// An answer to many reads ends once it has this much.
+const COPIES_BYTES_MAX: usize = 2 << 20;
 const LARGE_READ_FRAGMENTS: u64 = 64;
 
 #[derive(Default)]
@@ -91,6 +93,11 @@ impl ReadRequest {
         }
     }
 
+    /// A peer's repair waits for the spare time of drives, which says nothing of how busy the server is.
+    pub(crate) fn is_timed(&self, store: &Store) -> bool {
+        self.purpose != Purpose::Copy || !store.has_drives()
+    }
+
     pub(crate) fn explain_wait(&self, cx: &Context, waited: Duration) -> String {
         let session = cx.sessions.links_of(self.client).pop().unwrap_or(self.link);
         let (client, inode) = (cx.sessions.name(session), self.inode);
@@ -145,8 +152,7 @@ impl Reads {
         oldest: Version,
         want: Want,
     ) -> Result<()> {
-        let (state, client) = (cx.replica_state(inode)?, cx.sessions.client(link));
-        let at = if state.partial { oldest } else { oldest.max(state.committed) };
+        let (at, client) = (version_to_copy(cx, inode, oldest)?, cx.sessions.client(link));
         self.read(cx, ReadRequest { link, client, serial, inode, at, purpose: Purpose::Copy }, want)
     }
 
@@ -209,33 +215,15 @@ impl Reads {
 
     fn read(&mut self, cx: &mut Context, reader: ReadRequest, want: Want) -> Result<()> {
         let (inode, at, credential) = (reader.inode, reader.names(), reader.client.credential());
-        let (mut queue, is_page) = (JobQueue::Other, matches!(want, Want::Items(_)));
-        let read = match want {
-            _ if !self.may_answer(credential) || !cx.peering.knows_revocations() => None,
-            _ if cx.store.replica(inode)?.replica_state.partial => None,
-            Want::Items(keys) if keys.start < keys.end => {
-                cx.store.items(inode, at, keys)?.map(|read| read.map(Data::Items))
-            }
-            Want::Extents(from) => cx
-                .store
-                .extents(inode, at, from..u64::MAX)?
-                .map(|read| read.map(|(all, end)| Data::Extents(all, end))),
-            Want::Fragments(stripes) if !stripes.is_empty() => {
-                cx.store.fragments(inode, at, stripes)?.map(|read| {
-                    if read.count() >= LARGE_READ_FRAGMENTS {
-                        queue = JobQueue::Streams;
-                    }
-                    Deferred::new(read.needs_disk(), || read.load().map(Data::Fragments))
-                })
-            }
-            Want::Items(_) | Want::Fragments(_) => None,
-        };
+        let (is_page, is_copy) = (matches!(want, Want::Items(_)), reader.purpose == Purpose::Copy);
+        let may_answer = self.may_answer(credential) && cx.peering.knows_revocations();
+        let (read, queue) =
+            if may_answer { prepare(cx, inode, at, want, is_copy)? } else { (None, JobQueue::Other) };
         // A client that finds this disk slow asks other servers and goes on, so its reads can pile up here.
         let on_disk = self.on_disk.entry(credential).or_default();
         match read.filter(|read| !read.needs_disk() || *on_disk < self.limits.reads) {
             Some(read) if read.needs_disk() => {
                 *on_disk += 1;
-                let queue = if reader.purpose == Purpose::Copy { JobQueue::Healing } else { queue };
                 let queued = Queued { reader, read, queue, asked_at: cx.now };
                 if is_page {
                     self.pages.entry(inode).or_default().waiting.push_back(queued);
@@ -367,4 +355,69 @@ impl Reads {
             cx.outbox.reply(link, reply);
         }
     }
+}
+
+fn version_to_copy(cx: &mut Context, inode: InodeId, oldest: Version) -> Result<Version> {
+    let state = cx.replica_state(inode)?;
+    Ok(if state.partial { oldest } else { oldest.max(state.committed) })
+}
+
+/// Prepares a read, unless the copy lacks that version, and says where it is to wait for the disk.
+fn prepare(
+    cx: &mut Context,
+    inode: InodeId,
+    at: At,
+    want: Want,
+    is_copy: bool,
+) -> Result<(Option<Deferred<Data>>, JobQueue)> {
+    let mut queue = JobQueue::Other;
+    let read = match want {
+        _ if cx.store.replica(inode)?.replica_state.partial => None,
+        Want::Items(keys) if keys.start < keys.end => {
+            cx.store.items(inode, at, keys)?.map(|read| read.map(Data::Items))
+        }
+        Want::Extents(from) => cx
+            .store
+            .extents(inode, at, from..u64::MAX)?
+            .map(|read| read.map(|(all, end)| Data::Extents(all, end))),
+        Want::Fragments(stripes) if !stripes.is_empty() => {
+            cx.store.fragments(inode, at, stripes)?.map(|read| {
+                if read.count() >= LARGE_READ_FRAGMENTS {
+                    queue = JobQueue::Streams;
+                }
+                let read = if is_copy { read.in_spare_time() } else { read };
+                Deferred::new(read.needs_disk(), || read.load().map(Data::Fragments))
+            })
+        }
+        Want::Items(_) | Want::Fragments(_) => None,
+    };
+    Ok((read, if is_copy { JobQueue::Healing } else { queue }))
+}
+
+/// Prepares many reads as one job, each as [`Reads::copy`] would.
+pub(crate) fn copy_many(cx: &mut Context, wanted: Vec<Wanted>) -> Result<Deferred<Answer>> {
+    let mut reads = Vec::new();
+    for Wanted { inode, oldest, want } in wanted {
+        let at = version_to_copy(cx, inode, oldest)?;
+        reads.push(prepare(cx, inode, At::Held(at), want, true)?.0.map(|read| (inode, at, read)));
+    }
+    Ok(Deferred::new(true, || {
+        let (mut copies, mut bytes) = (Vec::new(), 0);
+        for read in reads {
+            let Some((inode, at, read)) = read else {
+                copies.push(None);
+                continue;
+            };
+            let data = read.load()?;
+            match &data {
+                Data::Fragments(fragments) => invariants::check_fragments(inode, fragments),
+                page => bytes += wire::size(page),
+            }
+            if bytes > COPIES_BYTES_MAX {
+                break;
+            }
+            copies.push(Some((at, data)));
+        }
+        Ok(Answer::CopiedMany(copies))
+    }))
 }

@@ -121,6 +121,11 @@ impl Shard {
                 self.backlog.note_damage(inode, stripes);
             }
         }
+        while let Some((inode, stripes)) = cx.store.poll_owed() {
+            if !cx.store.asides().contains_key(&inode) {
+                self.backlog.note_owed(inode, stripes);
+            }
+        }
         cx.store.remember_damaged(self.backlog.all_damage());
         cx.store.set_standing(match (cx.peering.votes(), cx.peering.loss()) {
             (true, Some(_)) => Standing::Rebuilding,

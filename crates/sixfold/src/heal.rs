@@ -4,6 +4,8 @@
 //! until the homes have replaced the grants that they lost with a restarted server. Otherwise the third restart in a set would leave
 //! their inodes with three grants, and so recall all their read leases at once.
 
+mod bar;
+
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -14,8 +16,9 @@ use sixfold_protocol::drive::DriveState;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_protocol::{READ_QUORUM, ServerId, SetId};
+use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId, SetId};
 
+use self::bar::Bar;
 use crate::advice::command;
 use crate::process::{Progress, say};
 use crate::salvage;
@@ -46,6 +49,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     started += salvage::begin(&args.salvage, &survey)?;
     let deadline = started + wait;
     let (mut progress, mut passes) = (Progress::start(), AntiEntropyPasses::request(&survey));
+    let mut bar = Bar::default();
     loop {
         let health = passes.poll();
         // A server that has just started is silent at first.
@@ -77,11 +81,11 @@ pub(crate) fn run(args: &Args) -> Result<()> {
                 waiting.is_empty(),
                 "not healed after {} s: {}",
                 args.wait,
-                describe_wait(waiting, &health)
+                describe_wait(waiting, &health, bar.line(&health, started.elapsed()))
             );
             return Ok(());
         }
-        progress.tell(|| describe_wait(waiting, &health));
+        progress.tell(|| describe_wait(waiting, &health, bar.line(&health, started.elapsed())));
         thread::sleep(POLL_EVERY);
     }
 }
@@ -109,18 +113,17 @@ fn describe_rest(health: &[Heard<Health>]) -> String {
     }
 }
 
-fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
+fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>], bar: Option<String>) -> String {
     let total = |count: fn(&Health) -> u64| health.iter().flatten().map(count).sum::<u64>();
-    let mut line = format!(
-        "waiting for {}; {} inodes known to be behind, {} repaired ({})",
-        name_servers(waiting.iter().copied()),
-        total(|health| health.behind),
-        total(|health| health.repaired_inodes),
-        size(total(|health| health.repaired_bytes)),
-    );
-    if let owed @ 1.. = total(|health| health.drives.iter().map(|drive| drive.owed_bytes).sum()) {
-        line += &format!("; {} of lost drives to rebuild", size(owed));
-    }
+    let progress = bar.unwrap_or_else(|| {
+        format!(
+            "{} inodes known to be behind, {} repaired ({})",
+            total(|health| health.behind),
+            total(|health| health.repaired_inodes),
+            size(total(|health| health.repaired_bytes)),
+        )
+    });
+    let mut line = format!("waiting for {}; {progress}", name_servers(waiting.iter().copied()));
     if total(|health| {
         health
             .drives
@@ -181,11 +184,14 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
             );
         }
     }
-    if health
-        .iter()
-        .flatten()
-        .any(|health| health.participation == Participation::LostData || health.disputed > 0)
-    {
+    // One server that is being rebuilt does not vote either, until it has heard from its peers.
+    let is_in_trouble = |set: &[Heard<Health>]| {
+        let has_several = set.iter().flatten().filter(|it| it.loss.is_some()).count() > 1;
+        set.iter()
+            .flatten()
+            .any(|it| it.disputed > 0 || has_several && it.participation == Participation::LostData)
+    };
+    if health.chunks(SET_SIZE).any(is_in_trouble) {
         line += &format!("; several servers have lost data, so see {}", command("status"));
     }
     line
@@ -199,7 +205,7 @@ mod tests {
     fn a_wait_that_cannot_end_by_itself_is_explained() {
         let obstacle = Some("inode 7: too few servers can supply it".into());
         let stuck = Health { unreached: vec![ServerId(1), ServerId(2)], obstacle, ..Health::default() };
-        let line = describe_wait(&[ServerId(0)], &[Ok(stuck)]);
+        let line = describe_wait(&[ServerId(0)], &[Ok(stuck)], None);
         assert!(
             line.contains("server 0 does not reach servers 1, 2") && line.contains("inode 7: too few"),
             "{line}"

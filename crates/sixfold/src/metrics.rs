@@ -3,7 +3,7 @@
 //! Every count in the `Stats` of the client, the server and the store is published under its own name, with
 //! its comment as its help. So a new one needs nothing here.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -27,6 +27,7 @@ use serde_json::Value;
 use sixfold_fuse::Totals;
 use sixfold_protocol::ServerId;
 use sixfold_protocol::admission::Admission;
+use sixfold_protocol::drive::DriveHealth;
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::query::Health;
 use tokio::runtime::Runtime;
@@ -164,9 +165,29 @@ impl Page {
             ("sessions", "Clients that are connected to it", health.sessions),
             ("disk_bytes", "The size of its disk", health.space.total_bytes),
             ("free_bytes", "The room that is left for new data", health.space.free_bytes),
+            ("flash_bytes", "The size of its data folder's disk, without its drives", health.flash_bytes),
+            ("flash_free_bytes", "The room that is left for new data there", health.flash_free_bytes),
+            ("stored_bytes", "The fragments that it has", health.stored_bytes),
             ("full", "Whether writes can be refused for lack of room on its disk", health.is_full().into()),
         ] {
             page.add(&format!("server_{name}"), help, ConstGauge::new(value as f64));
+        }
+        let of_drives: [(_, _, fn(&DriveHealth) -> u64); _] = [
+            ("bytes", "The size of a drive", |it| it.total_bytes),
+            ("free_bytes", "What is free on it", |it| it.free_bytes),
+            ("held_bytes", "The fragments that it holds", |it| it.held_bytes),
+            ("owed_bytes", "Those of them that are lost, and not yet rebuilt", |it| it.owed_bytes),
+            ("failed", "Whether it is missing with data on it, or has failed a write", |it| {
+                it.has_failed().into()
+            }),
+        ];
+        for (name, help, value) in of_drives {
+            let mut values = BTreeMap::new();
+            health
+                .drives
+                .iter()
+                .for_each(|drive| *values.entry(label(&drive.name)).or_default() += value(drive));
+            page.add(&format!("drive_{name}"), help, ByDrive(values));
         }
         page.add(
             "server_lock_wait_seconds",
@@ -254,6 +275,27 @@ impl EncodeMetric for Buckets {
     fn metric_type(&self) -> MetricType {
         MetricType::Histogram
     }
+}
+
+/// A gauge for each drive's folder. A drive that is lost shares that with its successor.
+#[derive(Debug)]
+struct ByDrive(BTreeMap<String, u64>);
+
+impl EncodeMetric for ByDrive {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.0.iter().try_for_each(|(name, value)| {
+            encoder.encode_family(&[("drive", name.as_str())])?.encode_gauge(&(*value as f64))
+        })
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Gauge
+    }
+}
+
+/// One odd name must not spoil the whole page.
+fn label(name: &str) -> String {
+    name.replace(['"', '\\', '\n'], "_")
 }
 
 /// For each kind of call, how many there were and how long they took: a histogram with one bucket.

@@ -369,6 +369,9 @@ fn advice(sets: &[Set]) -> Vec<String> {
     }
     for Server { id, health, .. } in servers() {
         advice.extend(health.iter().flat_map(|it| &it.drives).filter_map(|drive| drives::advice(*id, drive)));
+        if health.as_ref().is_some_and(|it| it.is_short_of_flash() && !it.is_nearly_full()) {
+            advice.push(format!("if the flash of server {id} stays nearly full, enlarge it or add drives."));
+        }
     }
     if !needs_operator
         && servers().flat_map(|server| &server.health).any(|it| !it.is_in_sync() && !it.disk_fails())
@@ -446,9 +449,7 @@ impl fmt::Display for Set {
                     write!(f, "older than another set remembers")?
                 }
                 Some(Health { unrepairable: count @ 1.., .. }) => write!(f, "cannot rebuild {count} inodes")?,
-                Some(health) if health.drives.iter().any(|it| it.owed_bytes > 0) => {
-                    write!(f, "rebuilding what a drive has lost")?
-                }
+                Some(health) if health.owed_bytes() > 0 => write!(f, "rebuilding what a drive has lost")?,
                 Some(health)
                     if health.drives.iter().any(|it| it.state == DriveState::Away && it.held_bytes > 0) =>
                 {
@@ -463,7 +464,7 @@ impl fmt::Display for Set {
             write!(f, "\n    inode {inode} is beyond repair")?;
         }
         for Server { id, health, .. } in &self.servers {
-            health.iter().try_for_each(|health| drives::describe(f, *id, &health.drives))?;
+            health.iter().try_for_each(|health| drives::describe(f, *id, health))?;
         }
         for server in self.servers_that(|health| health.forgotten > 0) {
             write!(f, "\n    server {server} keeps old copies of deleted files in quarantine")?;

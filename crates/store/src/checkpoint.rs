@@ -115,6 +115,8 @@ pub(crate) struct Outcome {
     pub carried_holes: Vec<Hole>,
     pub carried_inodes: Vec<InodeId>,
     pub segments: Vec<SegmentRow>,
+    /// By how many bytes those have grown together.
+    pub growth: i64,
     /// The rows among which the mover may find new pieces.
     pub movable: Keys,
 }
@@ -222,6 +224,7 @@ impl Checkpoint {
         mark.freed.extend(freed.iter().cloned());
         mark.freed.truncate(FREED_NOTED_MAX);
         writes.set::<format::Mark>(row::mark(), Some(&mark));
+        let growth = writes.segments.growth();
         let segments = writes.segments.write(storage, &mut writes.batch)?;
 
         writes.pack.write(storage)?;
@@ -242,6 +245,7 @@ impl Checkpoint {
             carried_holes,
             carried_inodes,
             segments,
+            growth,
             movable: self.movable(),
         });
         Ok(())

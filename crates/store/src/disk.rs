@@ -62,7 +62,9 @@ impl fmt::Display for FileName {
 pub enum Cache {
     /// For what clients read, since many may want the same.
     Use,
-    /// For checks of what the disk really has.
+    /// The same for rebuilding and moving, which leave most of a drive's time to clients.
+    Spare,
+    /// For checks of what the disk really has. Those leave it to them too.
     Bypass,
 }
 

@@ -12,7 +12,8 @@
 
 mod bay_job;
 pub(crate) mod mover;
-mod owed;
+pub(crate) mod owed;
+mod read_ahead;
 mod routes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -27,6 +28,7 @@ use sixfold_protocol::{Instant, unless_planted};
 use self::bay_job::{BayJob, Task};
 use self::mover::{Keys, Move, Moved, Mover, Piece, Pressure, Search};
 use self::owed::{Owed, OwedSearch};
+pub(crate) use self::read_ahead::Streams;
 pub(crate) use self::routes::Routes;
 use self::routes::Way;
 use crate::disk::{AWAY, BLOCK, Bay, Bays, DriveId, Found};
@@ -229,7 +231,7 @@ impl Drives {
                     || it.away_since.is_some_and(|since| now - since >= patience)
             });
         }
-        self.owed.tick(now, self.drives.values().any(|drive| !drive.lost.is_empty()));
+        self.owed.tick(now, self.storage.routes().has_lost());
         self.drives.retain(|_, drive| {
             drive.found.is_some() || drive.is_failing || !drive.rows.is_empty() || drive.next.is_some()
         });
@@ -268,6 +270,7 @@ impl Drives {
         if owed_bytes > drive.owed_bytes || !lost.is_subset(&drive.lost) {
             self.owed.begin();
         }
+        self.storage.routes().set_lost(id, &lost);
         (drive.lost, drive.owed_bytes) = (lost, owed_bytes);
         drive.held_bytes = drive.rows.values().map(|row| row.live_bytes).sum();
         let bay = drive.name.as_ref().and_then(|name| self.bays.get(name));
@@ -284,8 +287,7 @@ impl Drives {
 
     /// Rebuilt fragments pass through flash, and must not take the room that clients need there.
     pub(crate) fn poll_owed(&mut self, flash: Flash) -> Option<DriveWork> {
-        let lost = || self.drives.values().flat_map(|drive| &drive.lost).copied().collect();
-        (flash.pressure < Pressure::High).then(|| self.owed.poll_search(lost)).flatten().map(DriveWork::Owed)
+        (flash.pressure < Pressure::High).then(|| self.owed.poll_search()).flatten().map(DriveWork::Owed)
     }
 
     pub(crate) fn handle_repaired(&mut self) {

@@ -197,6 +197,10 @@ impl Memtables {
         self.both().map(|memtable| memtable.fragments_in_memory * STRIDE as u64).sum()
     }
 
+    pub(crate) fn bulk_bytes(&self) -> u64 {
+        self.both().map(Memtable::bulk_bytes).sum()
+    }
+
     pub(crate) fn may_free(&self) -> bool {
         self.both().any(Memtable::may_free)
     }

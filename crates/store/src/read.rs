@@ -28,6 +28,7 @@ pub struct Read {
     /// The spans and holes that lie over the index, in order.
     newer: Vec<Span>,
     lookup: Option<SpanLookup>,
+    cache: Cache,
     _guard: ReadGuard,
 }
 
@@ -40,7 +41,12 @@ impl Read {
         guard: ReadGuard,
     ) -> Self {
         assert!(newer.is_sorted_by(|a, b| a.stripes.end <= b.stripes.start));
-        Self { storage, inode, newer, lookup, _guard: guard }
+        Self { storage, inode, newer, lookup, cache: Cache::Use, _guard: guard }
+    }
+
+    /// The same read, for a rebuild. It leaves most of a drive's time to clients.
+    pub fn in_spare_time(self) -> Self {
+        Self { cache: Cache::Spare, ..self }
     }
 
     /// Whether [`load`](Self::load) will block, on the index or on the extent store.
@@ -65,9 +71,10 @@ impl Read {
             spans = all.iter().collect();
         }
         spans.retain(|span| span.place != Place::Hole);
+        self.storage.streams().read_ahead(&self.storage, self.inode, &spans, self.cache)?;
         Ok(FragmentRange {
             extents: extents(&spans),
-            fragments: load(&self.storage, self.inode, &spans, Cache::Use),
+            fragments: load(&self.storage, self.inode, &spans, self.cache),
         })
     }
 }
@@ -134,6 +141,12 @@ fn gather(
     }
     let mut bad: RangeSet<u64> = spans.iter().map(|span| span.stripes.clone()).collect();
     runs.fragments.spans().for_each(|good| bad.remove(good));
+    if !bad.is_empty() {
+        for owed in spans.iter().filter(|span| storage.routes().is_owed(span)) {
+            storage.report_owed(inode, owed.stripes.clone());
+            bad.remove(owed.stripes.clone());
+        }
+    }
     bad.into_iter().for_each(|stripes| storage.report_bad_fragments(inode, stripes));
     runs.fragments
 }

@@ -63,6 +63,10 @@ impl SegmentChanges {
         }
     }
 
+    pub(crate) fn growth(&self) -> i64 {
+        self.0.values().map(|change| change.added_bytes as i64 - change.removed_bytes as i64).sum()
+    }
+
     /// Returns the new rows, and those that are removed as rows without live bytes.
     pub(crate) fn write(self, storage: &Storage, batch: &mut Batch) -> Result<Vec<SegmentRow>> {
         let mut rows = Vec::new();
@@ -93,6 +97,10 @@ impl SegmentRow {
         }
         Ok(is_lost)
     }
+}
+
+pub(crate) fn live_bytes(storage: &Storage) -> Result<u64> {
+    storage.values::<format::SegmentRow>(row::all(row::Kind::Segment)).map(|row| Ok(row?.live_bytes)).sum()
 }
 
 /// Marks the store as damaged if a segment's file is missing, or one of the newest is cut short or all holes. Returns the

@@ -14,7 +14,7 @@ use sixfold_format::Form;
 use sixfold_protocol::InodeId;
 
 use crate::disk::{BLOCK, Batch, Blocks, Disk, FileName, Index};
-use crate::drives::Routes;
+use crate::drives::{Routes, Streams};
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
 use crate::span::Span;
@@ -34,6 +34,7 @@ pub(crate) struct Storage {
     index: Box<dyn Index>,
     disk: Arc<dyn Disk>,
     routes: Routes,
+    streams: Streams,
     seed: u64,
     commits: RwLock<()>,
     bad_fragments: Mutex<BadFragments>,
@@ -45,6 +46,8 @@ pub(crate) struct Storage {
 struct BadFragments {
     reports: VecDeque<(InodeId, Range<u64>)>,
     count: u64,
+    /// Those that were lost with a drive.
+    owed: VecDeque<(InodeId, Range<u64>)>,
 }
 
 impl Storage {
@@ -54,6 +57,7 @@ impl Storage {
             index: disk.open_index()?,
             disk,
             routes,
+            streams: Streams::default(),
             seed,
             commits,
             bad_fragments,
@@ -68,6 +72,10 @@ impl Storage {
 
     pub(crate) fn routes(&self) -> &Routes {
         &self.routes
+    }
+
+    pub(crate) fn streams(&self) -> &Streams {
+        &self.streams
     }
 
     /// Stands for the volume and the server in every checksum, so that no other store's bytes pass.
@@ -169,6 +177,15 @@ impl Storage {
 
     pub(crate) fn poll_bad_fragments(&self) -> Option<(InodeId, Range<u64>)> {
         self.bad_fragments.lock().reports.pop_front()
+    }
+
+    pub(crate) fn report_owed(&self, inode: InodeId, stripes: Range<u64>) {
+        let owed = &mut self.bad_fragments.lock().owed;
+        owed.extend((owed.len() < REPORTS_MAX).then_some((inode, stripes)));
+    }
+
+    pub(crate) fn poll_owed(&self) -> Option<(InodeId, Range<u64>)> {
+        self.bad_fragments.lock().owed.pop_front()
     }
 
     pub(crate) fn bad_fragment_count(&self) -> u64 {

@@ -22,6 +22,7 @@ use crate::capacity::Capacity;
 use crate::checkpoint::{Checkpoint, Mark};
 use crate::disk::{Disk, FileName, OtherStores};
 use crate::drives::mover::Pressure;
+use crate::drives::owed::{self, Runs as OwedRuns};
 use crate::drives::{Drives, Flash, Standing};
 use crate::error::Result;
 use crate::extent_store::{ExtentStore, SEGMENT};
@@ -93,6 +94,8 @@ pub struct Store {
     kept_copies: KeptCopies,
     drives: Drives,
     standing: Standing,
+    /// The bytes of all segments that the index refers to.
+    indexed_bytes: u64,
     stats: Stats,
 }
 
@@ -150,6 +153,7 @@ impl Store {
             kept_copies: KeptCopies::new(storage.disk().other_stores()?),
             drives: Drives::open(storage.clone(), identity, options, mark.next_drive_segment)?,
             standing: Standing::Unproven,
+            indexed_bytes: segments::live_bytes(&storage)?,
             storage,
             options: options.for_disk(space.total_bytes),
             verifier: Verifier::new(superblock.notes().is_some_and(|notes| notes.is_unverified)),
@@ -398,6 +402,28 @@ impl Store {
         self.storage.poll_bad_fragments()
     }
 
+    /// Fragments that have been lost with a drive. The store finds them again after a restart.
+    pub fn poll_owed(&mut self) -> Option<(InodeId, Range<u64>)> {
+        self.storage.poll_owed()
+    }
+
+    /// Whether there are any such fragments.
+    pub fn owes(&self) -> bool {
+        self.storage.routes().has_lost()
+    }
+
+    /// Prepares to list the next of them, and to say where that ends. The first cursor is empty.
+    pub fn owed_from(&self, cursor: Vec<u8>) -> Deferred<(OwedRuns, Option<Vec<u8>>)> {
+        let (storage, owes) = (self.storage.clone(), self.owes());
+        Deferred::new(owes, move || if owes { owed::page(&storage, &cursor) } else { Ok(Default::default()) })
+    }
+
+    /// Prepares to find those that are among `runs`.
+    pub fn owed_among(&self, runs: OwedRuns) -> Deferred<OwedRuns> {
+        let storage = self.storage.clone();
+        Deferred::new(true, move || owed::among(&storage, runs))
+    }
+
     /// Has the store [report](Self::poll_damaged) these stripes again after a restart, in place of any that it was given before.
     pub fn remember_damaged(&mut self, damaged: impl Iterator<Item = (InodeId, Range<u64>)>) {
         self.damaged = damaged.take(Notes::DAMAGED_MAX + 1).collect();
@@ -434,6 +460,16 @@ impl Store {
     /// Nothing is freed on the store's drives until it is intact, unless its rebuild has no other room.
     pub fn set_standing(&mut self, standing: Standing) {
         self.standing = standing;
+    }
+
+    /// Whether the store has any drive, or a place for one.
+    pub fn has_drives(&self) -> bool {
+        !self.drives.is_unused()
+    }
+
+    /// About how many bytes its fragments take. Those that have been replaced count until the next checkpoint.
+    pub fn stored_bytes(&self) -> u64 {
+        self.indexed_bytes + self.memtables.bulk_bytes()
     }
 
     /// Each drive, and each bay that has none.
@@ -570,16 +606,22 @@ impl Store {
         self.kept_copies.others()
     }
 
+    /// The size of the disk without the drives, and its room for new data.
+    pub fn flash_space(&self) -> (u64, u64) {
+        (self.capacity.total_bytes(), self.unclaimed().free_bytes())
+    }
+
     /// The room for new data, which leaves out the reserve.
     pub fn space(&self) -> Space {
-        let (total_bytes, free_bytes) = (self.capacity.total_bytes(), self.unclaimed().free_bytes());
+        let (total_bytes, free_bytes) = self.flash_space();
         let (spare_bytes, exhausted) = (self.unclaimed().spare_bytes(), !self.unclaimed().is_above_floor());
         let reclaiming = free_bytes == 0 && self.is_reclaiming();
         let (on_drives, free_on_drives) = self.drives.space();
         // Every write lands on flash.
         let (total_bytes, free_bytes) =
             (total_bytes + on_drives, if free_bytes == 0 { 0 } else { free_bytes + free_on_drives });
-        let holds_streams = self.drives.is_behind() && self.unclaimed().pressure() == Pressure::High;
+        let holds_streams = unless_planted!(self.drives.is_behind(), "hold-no-streams", false)
+            && self.unclaimed().pressure() == Pressure::High;
         Space { total_bytes, free_bytes, spare_bytes, reclaiming, exhausted, holds_streams }
     }
 
@@ -627,7 +669,12 @@ impl Store {
         let moved_stripes = self.drives.unsaved().map_or(0, |(bytes, _)| bytes / FRAGMENT as u64);
         let frees_much = self.memtables.active().deleted_stripes().max(moved_stripes)
             >= self.options.much_deleted_bytes() / FRAGMENT as u64;
-        let age_max = has_changes.then_some(if frees_much { self.options.idle } else { self.options.age });
+        // Only a checkpoint shows how far a drive's rebuild has come.
+        let age_max = has_changes.then_some(if frees_much || self.owes() {
+            self.options.idle
+        } else {
+            self.options.age
+        });
         if self.timer.is_due(now, self.wal.serial(), age_max, &self.options) {
             self.begin_checkpoint();
         }
@@ -840,6 +887,7 @@ impl Store {
         self.repacker.handle_checkpoint(outcome.stranded_bytes);
         let unused = self.drives.finish_checkpoint(outcome.segments, outcome.movable, extent_store_end);
         self.reclaim(outcome.freed, unused, extent_store_end);
+        self.indexed_bytes = self.indexed_bytes.saturating_add_signed(outcome.growth);
         self.stats.checkpoints += 1;
         self.stats.index_writes += outcome.inodes;
         self.count_extent_store_bytes(outcome.written_bytes);

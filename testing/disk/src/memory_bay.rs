@@ -45,6 +45,8 @@ struct Contents {
     capacity: Option<u64>,
     fault: Option<DriveFault>,
     reads: u64,
+    /// The segment and the offsets of each reading ahead.
+    cached: Vec<(u64, Range<u64>)>,
 }
 
 impl MemoryDrive {
@@ -97,7 +99,7 @@ impl MemoryBay {
         self.0.lock().drive.as_ref().map_or(0, MemoryDrive::used_bytes)
     }
 
-    /// How many reads it has been asked for, each of which may take a seek.
+    /// How many reads have missed the cache, each of which may take a seek.
     pub fn reads(&self) -> u64 {
         self.0.lock().reads
     }
@@ -154,7 +156,10 @@ impl Bay for MemoryBay {
 
     fn read(&self, drive: Label, segment: u64, offsets: Range<u64>, _: Cache) -> io::Result<Blocks> {
         let contents = &mut *self.0.lock();
-        contents.reads += 1;
+        let is_cached = |(other, ahead): &(u64, Range<u64>)| {
+            *other == segment && ahead.start < offsets.start + BLOCK && offsets.end < ahead.end + BLOCK
+        };
+        contents.reads += u64::from(!contents.cached.iter().any(is_cached));
         contents.answer()?;
         if contents.fault == Some(DriveFault::FailsReads) {
             return Err(io::Error::other("a read has failed"));
@@ -165,6 +170,13 @@ impl Bay for MemoryBay {
             read[(at - offsets.start) as usize..][..block.len()].copy_from_slice(block);
         }
         Ok(read)
+    }
+
+    fn read_ahead(&self, _: Label, segment: u64, offsets: Range<u64>, _: Cache) -> io::Result<()> {
+        let contents = &mut *self.0.lock();
+        contents.reads += 1;
+        contents.cached.push((segment, offsets));
+        contents.answer()
     }
 
     fn append(&self, drive: Label, segment: u64, offset: u64, bytes: Blocks) -> io::Result<()> {

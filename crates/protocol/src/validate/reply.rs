@@ -202,6 +202,10 @@ fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
             copies.iter().try_for_each(inspected::<P>)
         }
         Answer::Copied(_, copied) => data(copied),
+        Answer::CopiedMany(copies) => copies.iter().flatten().try_for_each(|(_, copied)| data(copied)),
+        Answer::Owed(owed, _) => owed
+            .iter()
+            .try_for_each(|(inode, owed)| in_set(set, *inode).and_then(|()| stripes(owed, u64::MAX))),
         Answer::Eras(known) => eras(known),
         Answer::Frozen(found) => frozen::<P>(found),
         Answer::RecoveryEntry(recovery_entry) => {

@@ -15,7 +15,7 @@ use crate::ledger::{OWN_RECEIPTS_MAX, PAGE_RECEIPTS_MAX};
 use crate::message::{
     BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
-use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
+use crate::query::{BUCKETS, COPIES_MAX, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
 use crate::reference::{Change, Flags, Notice};
 use crate::relay::{Offer, Question, Subject};
@@ -325,6 +325,13 @@ fn query(set: SetId, query: &Query) -> Checked {
         Query::Copy(inode, _, wanted) | Query::ReadFrozen(inode, _, wanted) => {
             in_set(set, *inode).and_then(|()| want(wanted))
         }
+        Query::CopyMany(reads) => {
+            count("the number of reads", reads.len(), COPIES_MAX)?;
+            reads.iter().try_for_each(|read| in_set(set, read.inode).and_then(|()| want(&read.want)))?;
+            let bytes = reads.iter().filter_map(|read| read.want.credit()).sum();
+            count("the bytes of fragments", bytes, Want::STRIPES_MAX as usize * crate::FRAGMENT)
+        }
+        Query::Owed(cursor) => count("the length of a cursor", cursor.len(), 64),
         Query::Eras(told) => eras(told),
         Query::Cut(_, Cut::Announce(pause)) => ensure(*pause <= PAUSE_MAX, "a cut's pause is too long"),
         Query::Cut(_, Cut::Close | Cut::Open) | Query::Held(..) => Ok(()),

@@ -159,11 +159,13 @@ forms! {
         20 Testimony, 21 Ledger(0 from: (ClientId, u16)), 22 Debts(0 page: DebtsOf), 23 Arrears(0 debts: Vec<OpId>),
         24 Stints { 0 slot: u16, 1 back_from: u32 }, 34 GiveUp(0 last_kept_at: Instant), 35 EndDispute(0 number: u64),
         32 KeepCopy(0 order: u64), 33 Admit,
+        160 CopyMany(0 reads: Vec<Wanted>), 161 Owed(0 cursor: Blob),
         180 Eras(0 eras: Eras), 181 Cut(0 era: Era, 1 step: Cut), 182 Frozen(0 inode: InodeId, 1 era: Era),
         183 ReadFrozen(0 inode: InodeId, 1 version: Version, 2 want: Want), 184 Held(0 era: Era, 1 from: (Era, InodeId)),
         185 Kept(0 inode: InodeId, 1 era: Era),
         13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
+    struct Wanted for query::Wanted { 0 inode: InodeId, 1 oldest: Version, 2 want: Want }
     struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }
     struct InventoryPage for inventory::Page { 0 inodes: Map<InodeId, ReplicaState>, 1 next: Option<InodeId> }
     enum Step for salvage::Step { 0 Prepare, 1 Run, 2 Settle, 3 Settled, 4 Agreed, 5 Prepared, 6 Done }
@@ -176,6 +178,8 @@ forms! {
         5 Inspected(0 inspected: Vec<Inspected>), 6 Copied(0 version: Version, 1 data: Data),
         7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
         9 Claims(0 claims: Vec<Claim>), 10 Done, 11 Unable,
+        160 CopiedMany(0 copies: Vec<Option<(Version, Data)>>),
+        161 Owed(0 stripes: Vec<(InodeId, Range<u64>)>, 1 cursor: Option<Blob>),
         180 Eras(0 eras: Eras), 181 Frozen(0 frozen: Box<Frozen>), 182 Held(0 stripes: u64, 1 next: Option<(Era, InodeId)>),
         20 Testimony(0 testimony: Box<Testimony>), 21 Ledger(0 page: LedgerPage), 22 Debts(0 debts: Vec<OpId>),
         23 Arrears(0 arrears: Arrears), 24 Stints(0 stints: Vec<Stint>), 32 KeptCopy(0 outcome: KeptCopy),
@@ -206,7 +210,8 @@ forms! {
         40 reads_fail: Sparse<bool>, 41 is_left_behind: Sparse<bool>,
         54 dispute: Option<u64>, 55 last_kept_at: Instant,
         60 damaged_stores: Sparse<Vec<String>>, 61 kept_copies: Sparse<Vec<String>>,
-        160 drives: Sparse<Vec<DriveHealth>>,
+        160 drives: Sparse<Vec<DriveHealth>>, 161 stored_bytes: Sparse<u64>, 162 flash_bytes: Sparse<u64>,
+        163 flash_free_bytes: Sparse<u64>,
     }
     struct DriveHealth for crate::drive::DriveHealth {
         0 name: String, 1 state: DriveState, 2 total_bytes: u64, 3 free_bytes: u64, 4 held_bytes: u64, 5 owed_bytes: u64,

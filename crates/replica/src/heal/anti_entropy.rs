@@ -6,20 +6,24 @@
 //!
 //! A pass relies on intact peers only, except in a salvage, which needs all five peers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::channel::mpsc;
+use futures::future::{self, Either, join, select};
+use futures::stream::FuturesUnordered;
+use futures::{SinkExt, Stream, StreamExt, stream};
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::generation::Loss;
 use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::Step;
 use sixfold_protocol::timing::rest_after;
-use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, SET_SIZE, ServerId, Version};
+use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, SET_SIZE, ServerId, Version, unless_planted};
 
-use super::backlog::REPAIRS_MAX;
 use super::repair::{Found, has_no_trace, is_beyond_proof, is_contradicted, may_be_committed};
+use super::small::BATCH_MAX;
 use super::{Healer, Result, RetryReason};
 use crate::peering::{Peering, WITNESSES_MIN};
 use crate::sync_point::SyncPoint;
@@ -32,12 +36,23 @@ const ANTI_ENTROPY_POLL: Duration = Duration::from_millis(100);
 const REST_MIN: Duration = Duration::from_millis(500);
 /// How long a pass waits for prepared entries to be committed or dropped. That outlasts a dead holder.
 const SETTLE_WITHIN: Duration = Duration::from_secs(10);
+const BATCH_MIN: usize = 16;
 
 /// By peer, the buckets in which it differs from this server.
 type Differing = BTreeMap<ServerId, BTreeSet<u16>>;
 
 /// By inode, the newest version that may be committed. `None` means that no peer is ahead.
 type Targets = BTreeMap<InodeId, Option<Version>>;
+
+/// One page's targets, and how many buckets are left after it.
+type Listed = (Targets, usize);
+
+/// What takes one of the places for repairs.
+enum Work {
+    One(InodeId, Option<Version>),
+    /// Those of them that are small and new to this server.
+    Many(Vec<(InodeId, Option<Version>)>),
+}
 
 /// What a pass's repairs have come to so far.
 #[derive(Default)]
@@ -160,9 +175,34 @@ impl Healer {
 
     /// Returns whether this store had any entry that most of its peers lacked.
     async fn repair_buckets(&self, differing: &Differing, occasion: Occasion) -> Result<bool> {
+        let mut tally = Tally { repaired_before: self.local().stats().repaired_inodes, ..Tally::default() };
+        let (lister, pages) = mpsc::channel(0);
+        let (listed, ()) = join(
+            self.list_buckets(differing, occasion, lister),
+            self.mend_all(pages, occasion, true, &mut tally),
+        )
+        .await;
+        let was_ahead = listed?;
+        // A hostile writer can leave any number of entries that never settle, so they all share one wait.
+        let deadline = self.now() + SETTLE_WITHIN;
+        while !tally.unsettled.is_empty() {
+            self.peers.sleep(ANTI_ENTROPY_POLL).await;
+            let page = stream::iter([(std::mem::take(&mut tally.unsettled), 0)]);
+            self.mend_all(page, occasion, self.now() < deadline, &mut tally).await;
+        }
+        self.local().backlog().note_disputed(tally.disputed);
+        tally.failure.map_or(Ok(was_ahead), Err)
+    }
+
+    /// Lists each page while the last is being repaired, so that one huge file does not hold the next page up.
+    async fn list_buckets(
+        &self,
+        differing: &Differing,
+        occasion: Occasion,
+        mut pages: mpsc::Sender<Listed>,
+    ) -> Result<bool> {
         let mut was_ahead = false;
         let mut cursor = Cursor::new(BTreeSet::from_iter(differing.values().flatten().copied()));
-        let mut tally = Tally { repaired_before: self.local().stats().repaired_inodes, ..Tally::default() };
         while let Some(scope) = cursor.scope() {
             let may_dispute = !self.local().peering().is_set_salvaging();
             let (mut ours, theirs) = self.pages(scope, differing, occasion).await?;
@@ -182,37 +222,99 @@ impl Healer {
                     self.local().dispute(inode, ours.committed);
                 }
             }
-            tally.buckets_left = cursor.buckets_left();
-            self.mend_all(targets(&ours, &theirs, occasion), occasion, true, &mut tally).await;
+            _ = pages.send((targets(&ours, &theirs, occasion), cursor.buckets_left())).await;
         }
-        // A hostile writer can leave any number of entries that never settle, so they all share one wait.
-        let deadline = self.now() + SETTLE_WITHIN;
-        while !tally.unsettled.is_empty() {
-            self.peers.sleep(ANTI_ENTROPY_POLL).await;
-            self.mend_all(std::mem::take(&mut tally.unsettled), occasion, self.now() < deadline, &mut tally)
-                .await;
-        }
-        self.local().backlog().note_disputed(tally.disputed);
-        tally.failure.map_or(Ok(was_ahead), Err)
+        Ok(was_ahead)
     }
 
-    /// One inode that cannot be repaired must not keep the rest from being repaired.
-    async fn mend_all(&self, targets: Targets, occasion: Occasion, may_wait: bool, tally: &mut Tally) {
-        let mend =
-            |(inode, target)| self.mend(inode, target, occasion, may_wait).map(move |it| (inode, target, it));
-        let mut repairs = stream::iter(targets).map(mend).buffer_unordered(REPAIRS_MAX);
-        while let Some((inode, target, repair)) = repairs.next().await {
-            match repair {
-                Ok(()) => {}
-                Err(RetryReason::Disputed) => _ = tally.disputed.insert(inode),
-                Err(RetryReason::Unsettled) if may_wait => _ = tally.unsettled.insert(inode, target),
-                Err(reason) => {
-                    tally.failure.get_or_insert(reason);
-                    self.local().backlog().failed_on.get_or_insert(inode);
+    async fn mend_all(
+        &self,
+        pages: impl Stream<Item = Listed>,
+        occasion: Occasion,
+        may_wait: bool,
+        tally: &mut Tally,
+    ) {
+        let (mut pages, mut is_listed) = (pin!(pages), false);
+        let (mut queue, mut running) = (VecDeque::new(), FuturesUnordered::new());
+        while !(is_listed && queue.is_empty() && running.is_empty()) {
+            while running.len() < self.places_for_pass()
+                && let Some(work) = queue.pop_front()
+            {
+                running.push(self.work_on(work, occasion, may_wait));
+            }
+            let (has_queue, is_running) = (!queue.is_empty(), !running.is_empty());
+            let ended = async { if is_running { running.next().await } else { future::pending().await } };
+            let more = async {
+                match (has_queue, is_listed) {
+                    // There may be more places by then.
+                    (true, _) => self.peers.sleep(ANTI_ENTROPY_POLL).await,
+                    (false, false) => return Some(pages.next().await),
+                    (false, true) => future::pending().await,
                 }
+                None
+            };
+            let event = match select(pin!(ended), pin!(more)).await {
+                Either::Left((ended, _)) => Either::Left(ended),
+                Either::Right((page, _)) => Either::Right(page),
+            };
+            match event {
+                Either::Left(Some((Work::One(inode, target), repair))) => {
+                    self.count(inode, target, repair, may_wait, tally)
+                }
+                Either::Left(Some((Work::Many(left), _))) => {
+                    left.into_iter()
+                        .rev()
+                        .for_each(|(inode, target)| queue.push_front(Work::One(inode, target)));
+                }
+                Either::Right(Some(Some((targets, buckets_left)))) => {
+                    tally.buckets_left = buckets_left;
+                    queue = work_for(targets);
+                }
+                Either::Right(Some(None)) => is_listed = true,
+                Either::Left(None) | Either::Right(None) => {}
             }
             let has_repaired = self.local().stats().repaired_inodes > tally.repaired_before;
             self.local().backlog().note_buckets_left(if has_repaired { tally.buckets_left } else { 0 });
+        }
+    }
+
+    /// The weakest inodes have tasks of their own, and go first.
+    fn places_for_pass(&self) -> usize {
+        let local = &mut self.local();
+        if local.backlog().count_weakest() > 0 { 1 } else { local.backlog().pace.places() }
+    }
+
+    /// Of many inodes, it gives back those that still need an ordinary repair.
+    async fn work_on(&self, work: Work, occasion: Occasion, may_wait: bool) -> (Work, Result<()>) {
+        match work {
+            Work::One(inode, target) => (work, self.mend(inode, target, occasion, may_wait).await),
+            Work::Many(mut targets) => {
+                let repaired = self.repair_small(&Vec::from_iter(targets.iter().map(|it| it.0))).await;
+                targets.retain(|&(inode, target)| {
+                    !(repaired.contains(&inode) && self.has_reached(inode, target).unwrap_or(false))
+                });
+                (Work::Many(targets), Ok(()))
+            }
+        }
+    }
+
+    /// One inode that cannot be repaired must not keep the rest from being repaired.
+    fn count(
+        &self,
+        inode: InodeId,
+        target: Option<Version>,
+        repair: Result<()>,
+        may_wait: bool,
+        tally: &mut Tally,
+    ) {
+        match repair {
+            Ok(()) => {}
+            Err(RetryReason::Disputed) => _ = tally.disputed.insert(inode),
+            Err(RetryReason::Unsettled) if may_wait => _ = tally.unsettled.insert(inode, target),
+            Err(reason) => {
+                tally.failure.get_or_insert(reason);
+                self.local().backlog().failed_on.get_or_insert(inode);
+            }
         }
     }
 
@@ -275,15 +377,17 @@ impl Healer {
         }
     }
 
+    fn has_reached(&self, inode: InodeId, target: Option<Version>) -> Result<bool> {
+        self.with_local(|local| {
+            let replica = local.copy(inode)?;
+            let has = |target| replica.replica_state.committed >= target || replica.holds(target);
+            Ok(!replica.replica_state.partial && target.is_none_or(has))
+        })
+    }
+
     /// Repairs an inode, and succeeds if it then has `target`, or something committed that supersedes it.
     async fn reach(&self, inode: InodeId, target: Option<Version>) -> Result<()> {
-        let reached = || {
-            self.with_local(|local| {
-                let replica = local.copy(inode)?;
-                let has = |target| replica.replica_state.committed >= target || replica.holds(target);
-                Ok(!replica.replica_state.partial && target.is_none_or(has))
-            })
-        };
+        let reached = || self.has_reached(inode, target);
         // An old store that is ahead of its peers may have a stale copy, of which only a repair can rid it.
         if target.is_some() && !self.local().is_unconfirmed(inode) && reached()? {
             return Ok(());
@@ -292,6 +396,16 @@ impl Healer {
         let found = self.repair(inode).await;
         self.local().backlog().unclaim(inode);
         (found? == Found::Deleted || reached()?).then_some(()).ok_or(RetryReason::Unsettled)
+    }
+}
+
+/// A few inodes are quicker side by side than together.
+fn work_for(targets: Targets) -> VecDeque<Work> {
+    match Vec::from_iter(targets) {
+        few if unless_planted!(few.len() < BATCH_MIN, "repair-small-files-singly", true) => {
+            few.into_iter().map(|(inode, target)| Work::One(inode, target)).collect()
+        }
+        many => many.chunks(BATCH_MAX).map(|batch| Work::Many(batch.to_vec())).collect(),
     }
 }
 

@@ -13,12 +13,13 @@ use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{InodeId, Instant, Version};
 use sixfold_store::Store;
 
+use super::pace::Pace;
 use super::progress::Progress;
 use super::ruins::Ruins;
 use crate::sync_point::SyncPoint;
 
-/// How many repairs run at once. More may start for inodes that a client is using.
-pub(super) const REPAIRS_MAX: usize = 8;
+/// So many more repairs than the [pace](super::pace) allows may start for inodes that a client is using.
+const URGENT_REPAIRS_MAX: usize = 16;
 /// The most that may have begun, with the [long](super::progress) ones that wait for their turn.
 const BEGUN_MAX: usize = 512;
 /// The search for bad fragments pauses while this many inodes wait for theirs to be rebuilt.
@@ -31,14 +32,20 @@ const NAMED_IN_A_LINE: usize = 180;
 /// Inodes in the order of their arrival, so that those which keep coming back cannot keep the others waiting.
 #[derive(Default)]
 struct Line {
-    places: BTreeMap<InodeId, u64>,
-    order: BTreeMap<u64, InodeId>,
+    places: BTreeMap<InodeId, i64>,
+    order: BTreeMap<i64, InodeId>,
 }
 
 impl Line {
     fn join(&mut self, inode: InodeId) {
         let last = self.order.last_key_value().map_or(0, |(place, _)| place + 1);
         self.order.insert(*self.places.entry(inode).or_insert(last), inode);
+    }
+
+    fn jump(&mut self, inode: InodeId) {
+        self.leave(inode);
+        let first = self.order.first_key_value().map_or(0, |(place, _)| place - 1);
+        self.order.insert(*self.places.entry(inode).or_insert(first), inode);
     }
 
     fn leave(&mut self, inode: InodeId) {
@@ -59,8 +66,16 @@ pub(crate) struct Backlog {
     urgent: BTreeSet<InodeId>,
     /// Those for which a leader lacks a quorum without this server.
     needed: BTreeSet<InodeId>,
-    repairing: BTreeSet<InodeId>,
+    /// Those of which a peer has lost fragments too, until their repair has ended.
+    weakest: BTreeSet<InodeId>,
+    /// A task is looking for more of them.
+    pub(super) is_finding_weakest: bool,
+    /// With each comes whether a client was using it when its repair began.
+    repairing: BTreeMap<InodeId, bool>,
+    /// Those of them that are repaired together with others, and take no place of their own.
+    batched: BTreeSet<InodeId>,
     progress: Progress,
+    pub(super) pace: Pace,
     /// Inodes whose repair has failed, and is not due again unless a client needs it.
     resting: BTreeSet<InodeId>,
     /// The inodes that have turned out to be behind, and are not yet whole, each with the time since when.
@@ -69,8 +84,10 @@ pub(crate) struct Backlog {
     failing: BTreeMap<InodeId, Instant>,
     /// One for each inode that is whole again, but would not be after a power cut.
     syncing: Vec<SyncPoint>,
-    /// By inode, the stripes whose fragments have failed their checksums.
+    /// By inode, the stripes whose fragments have failed their checksums, or have been lost with a drive.
     damaged: BTreeMap<InodeId, RangeSet<u64>>,
+    /// Those of them that the store would not find again by itself.
+    remembered: BTreeMap<InodeId, RangeSet<u64>>,
     /// Damaged inodes that all five peers together could not rebuild. Each anti-entropy pass gives them one more try.
     unrepairable: BTreeSet<InodeId>,
     /// Those of them whose next try `sixfold heal` waits for, since a folder may have come back.
@@ -113,7 +130,7 @@ impl Backlog {
     }
 
     pub(super) fn want(&mut self, inode: InodeId, urgent: bool) {
-        if !self.repairing.contains(&inode) && (urgent || !self.resting.contains(&inode)) {
+        if !self.repairing.contains_key(&inode) && (urgent || !self.resting.contains(&inode)) {
             self.wanted.join(inode);
             if urgent {
                 self.urgent.insert(inode);
@@ -130,7 +147,7 @@ impl Backlog {
 
     /// Notes that a quorum needs the repair of an inode that is due or under way, which may therefore use the store's reserve.
     pub(crate) fn note_needed(&mut self, inode: InodeId) {
-        if self.urgent.contains(&inode) || self.repairing.contains(&inode) {
+        if self.urgent.contains(&inode) || self.repairing.contains_key(&inode) {
             self.needed.insert(inode);
         }
     }
@@ -145,12 +162,35 @@ impl Backlog {
 
     /// Known damage starts no repair. A peer's repair reads it, so servers that lack the same stripe would keep each other busy.
     pub(crate) fn note_damage(&mut self, inode: InodeId, stripes: Range<u64>) {
-        let is_new = |known: &RangeSet<u64>| known.gaps(&stripes).next().is_some();
-        if !stripes.is_empty() && self.damaged.get(&inode).is_none_or(is_new) {
+        if add(&mut self.remembered, inode, &stripes) && add(&mut self.damaged, inode, &stripes) {
             tracing::warn!(%inode, ?stripes, "fragments are missing or have failed their checksums, and will be rebuilt");
-            self.damaged.entry(inode).or_default().insert(stripes);
             self.want(inode, false);
         }
+    }
+
+    /// The same for fragments that have been lost with a drive.
+    pub(crate) fn note_owed(&mut self, inode: InodeId, stripes: Range<u64>) {
+        if add(&mut self.damaged, inode, &stripes) {
+            self.want(inode, false);
+        }
+    }
+
+    /// Puts an inode ahead of all that no client is using.
+    pub(super) fn note_weakest(&mut self, inode: InodeId) {
+        if !self.resting.contains(&inode) {
+            self.weakest.insert(inode);
+            if !self.repairing.contains_key(&inode) {
+                self.wanted.jump(inode);
+            }
+        }
+    }
+
+    pub(super) fn count_weakest(&self) -> usize {
+        self.weakest.len()
+    }
+
+    pub(super) fn count_repairing(&self) -> usize {
+        self.repairing.len()
     }
 
     /// Whether it is worth looking for more damage now.
@@ -159,7 +199,7 @@ impl Backlog {
     }
 
     pub(crate) fn all_damage(&self) -> impl Iterator<Item = (InodeId, Range<u64>)> {
-        self.damaged
+        self.remembered
             .iter()
             .flat_map(|(&inode, runs)| runs.iter().map(move |stripes| (inode, stripes.clone())))
     }
@@ -169,6 +209,12 @@ impl Backlog {
     }
 
     pub(super) fn note_fragments_repaired(&mut self, inode: InodeId, stripes: Range<u64>) {
+        self.remembered
+            .extract_if(inode..=inode, |_, left| {
+                left.remove(stripes.clone());
+                left.is_empty()
+            })
+            .for_each(drop);
         let damaged = self.damaged.entry(inode).or_default();
         damaged.remove(stripes);
         if damaged.is_empty() {
@@ -178,6 +224,7 @@ impl Backlog {
 
     fn forget_damage(&mut self, inode: InodeId) {
         self.damaged.remove(&inode);
+        self.remembered.remove(&inode);
         self.note_repairable(inode, true);
         self.failing.remove(&inode);
     }
@@ -212,36 +259,56 @@ impl Backlog {
 
     /// Whether the inode's buffered entries may yet be of use to a repair.
     pub(crate) fn is_repairing(&self, inode: InodeId) -> bool {
-        self.behind.contains_key(&inode) && (self.repairing.contains(&inode) || self.resting.contains(&inode))
+        self.behind.contains_key(&inode)
+            && (self.repairing.contains_key(&inode) || self.resting.contains(&inode))
     }
 
-    pub(super) fn progress(&mut self) -> &mut Progress {
-        &mut self.progress
+    /// Notes that the present try has taken so many `steps`, and whether the last `has_copied` anything.
+    pub(super) fn note_step(&mut self, inode: InodeId, steps: u64, has_copied: bool, now: Instant) {
+        self.progress.note_step(inode, steps, has_copied, now);
+    }
+
+    /// Whether a long repair must wait before its next step.
+    pub(super) fn awaits_turn(&mut self, inode: InodeId) -> bool {
+        if self.is_needed(inode) || self.weakest.contains(&inode) || self.repairing.get(&inode) == Some(&true)
+        {
+            self.progress.press(inode);
+        }
+        self.progress.awaits_turn(inode, self.pace.places())
     }
 
     /// Whether the writes that need this server should go on waiting for an inode's repair.
     pub(crate) fn is_getting_on(&self, inode: InodeId, now: Instant) -> bool {
-        self.progress.is_getting_on(inode, self.urgent.contains(&inode), now)
+        self.progress.is_getting_on(inode, self.urgent.contains(&inode), self.pace.places(), now)
     }
 
     pub(super) fn start_next(&mut self) -> Option<InodeId> {
-        let places = BEGUN_MAX.min(3 * REPAIRS_MAX + self.progress.count_long());
-        let urgent = self.urgent.first().filter(|_| self.repairing.len() < places);
-        let inode = *urgent.or(self.wanted.first().filter(|_| self.repairing.len() < REPAIRS_MAX))?;
+        let places = BEGUN_MAX.min(self.pace.places() + URGENT_REPAIRS_MAX + self.progress.count_long());
+        let taken = self.repairing.len() - self.batched.len();
+        let urgent = self.urgent.first().filter(|_| taken < places);
+        let inode = *urgent.or(self.wanted.first().filter(|_| taken < self.pace.places()))?;
         self.claim(inode).then_some(inode)
     }
 
     /// Returns false if another task is repairing the inode.
     pub(super) fn claim(&mut self, inode: InodeId) -> bool {
         self.wanted.leave(inode);
-        self.urgent.remove(&inode);
-        self.repairing.insert(inode)
+        let (is_urgent, is_free) = (self.urgent.remove(&inode), !self.repairing.contains_key(&inode));
+        self.repairing.entry(inode).or_insert(is_urgent);
+        is_free
+    }
+
+    /// Likewise, for a batch, which may not repair it after all. So it leaves alone an inode that is wanted.
+    pub(super) fn claim_if_unwanted(&mut self, inode: InodeId) -> bool {
+        !self.wanted.places.contains_key(&inode) && self.claim(inode) && self.batched.insert(inode)
     }
 
     /// An inode that is still not whole waits for another try.
     pub(super) fn unclaim(&mut self, inode: InodeId) {
         self.repairing.remove(&inode);
         self.needed.remove(&inode);
+        self.weakest.remove(&inode);
+        self.batched.remove(&inode);
         self.progress.end_repair(inode, self.behind.contains_key(&inode));
         self.want_if_unfinished(inode);
     }
@@ -453,13 +520,22 @@ impl Backlog {
     }
 }
 
+/// Returns whether any of the stripes is new.
+fn add(known: &mut BTreeMap<InodeId, RangeSet<u64>>, inode: InodeId, stripes: &Range<u64>) -> bool {
+    let is_new = !stripes.is_empty() && known.get(&inode).is_none_or(|it| it.gaps(stripes).next().is_some());
+    if is_new {
+        known.entry(inode).or_default().insert(stripes.clone());
+    }
+    is_new
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn repairs_that_keep_failing_rest_and_keep_no_other_waiting() {
-        let (mut backlog, last) = (Backlog::default(), InodeId(REPAIRS_MAX as u64));
+        let (mut backlog, last) = (Backlog::default(), InodeId(Pace::default().places() as u64));
         (0..=last.0).for_each(|number| backlog.note_damage(InodeId(number), 0..1));
         let failing = Vec::from_iter(std::iter::from_fn(|| backlog.start_next()));
         for inode in failing {
@@ -468,5 +544,15 @@ mod tests {
             backlog.end_rest(inode);
         }
         assert_eq!(backlog.start_next(), Some(last));
+    }
+
+    #[test]
+    fn what_a_drive_has_lost_is_not_remembered_and_its_weakest_part_goes_first() {
+        let mut backlog = Backlog::default();
+        (0..100).for_each(|number| backlog.note_owed(InodeId(number), 0..10));
+        backlog.note_damage(InodeId(3), 2..4);
+        backlog.note_weakest(InodeId(70));
+        assert_eq!(Vec::from_iter(backlog.all_damage()), [(InodeId(3), 2..4)]);
+        assert_eq!([(); 2].map(|()| backlog.start_next()), [Some(InodeId(70)), Some(InodeId(0))]);
     }
 }

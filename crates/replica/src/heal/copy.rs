@@ -10,7 +10,7 @@ use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Data, Want};
-use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::query::{Answer, Query, Wanted};
 use sixfold_protocol::relay::{Finding, Subject};
 use sixfold_protocol::runs::Stripes;
 use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
@@ -25,6 +25,8 @@ use crate::node::Local;
 
 /// Stripes rebuilt in one step, which is short enough not to hold the server's clients up.
 const STEP: u64 = 128;
+/// A step of so many stripes is decoded by a job, while the server goes on.
+const JOB_STRIPES_MIN: u64 = 32;
 /// How often a repair checks whether the store has saved its list of damage.
 const SUPERBLOCK_POLL: Duration = Duration::from_millis(20);
 
@@ -188,6 +190,10 @@ impl<'a> Copier<'a> {
     pub(super) async fn repair_fragments(mut self, stripes: Range<u64>) -> Result<()> {
         let inode = self.inode;
         self.awaits = Awaits::AllPeers;
+        // The fifth is asked only if these four will not do.
+        let down = self.healer.peers.down();
+        self.sources.sort_by_key(|source| down.contains(source));
+        self.sources.truncate(DATA_FRAGMENTS);
         let ours = self.own_versions(stripes).await?;
         let wanted = ours.iter().map(|(stripes, _)| stripes.clone()).collect();
         let mut is_whole = true;
@@ -197,6 +203,7 @@ impl<'a> Copier<'a> {
             }
             let mut fragment_range = self.rebuild(step.clone(), &wanted).await?.fragment_range;
             is_whole &= lost_stripes(&fragment_range).is_empty();
+            self.healer.pace(inode).await?;
             self.healer.with_local(|local| {
                 let ours = versions(local, inode, step.clone())?;
                 let has_moved_on =
@@ -211,8 +218,9 @@ impl<'a> Copier<'a> {
                 local.stats().repaired_fragments += fragment_range.fragments.count() as u64;
                 local.log(inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }))
             })?;
-            self.healer.pace(self.inode).await?;
+            self.end_step(true).await;
         }
+        self.healer.pace(inode).await?;
         is_whole.then_some(()).ok_or(RetryReason::Unrepairable)
     }
 
@@ -356,6 +364,10 @@ impl<'a> Copier<'a> {
     ///
     /// The patch has only the stripes that are `wanted`. The others are good here, even if the sources cannot decode them.
     async fn rebuild(&mut self, stripes: Range<u64>, wanted: &RangeSet<u64>) -> Result<Patch> {
+        // Rebuilt fragments pass through flash, and like any stream must leave its last room to small writes.
+        while !self.is_needed() && self.healer.local().store().space().holds_streams {
+            self.healer.peers.sleep(REPAIR_RETRY_AFTER).await;
+        }
         match self.rebuild_from_sources(stripes.clone(), wanted).await {
             // The sources may be just the first four that answered.
             Err(RetryReason::TooFewSources) if self.sources.len() < SET_SIZE - 1 && self.relay.is_none() => {
@@ -382,42 +394,12 @@ impl<'a> Copier<'a> {
 
     async fn rebuild_from_sources(&mut self, stripes: Range<u64>, wanted: &RangeSet<u64>) -> Result<Patch> {
         let fragment_ranges = self.gather(stripes.clone()).await;
-        let (mut whole, mut patch, mut versions) = (Stripes::default(), Patch::default(), RangeMap::new());
-        let has_heard_all = self.has_heard_all(&fragment_ranges);
-        let mut run = Vec::new();
-        let mut run_start = stripes.start;
-        for stripe in stripes.clone() {
-            let seen: Vec<Option<u64>> = fragment_ranges
-                .iter()
-                .flatten()
-                .map(|fragment_range| fragment_range.version(stripe))
-                .collect();
-            let votes = |version: Option<u64>| seen.iter().filter(|other| **other == version).count();
-            let agreed = seen.iter().copied().find(|version| votes(*version) >= DATA_FRAGMENTS);
-            match agreed {
-                _ if !wanted.contains(&stripe) => {}
-                Some(Some(version))
-                    if code::decode(fragments_of(&fragment_ranges, stripe, version), &mut run) =>
-                {
-                    versions.insert(stripe..stripe + 1, version);
-                    continue;
-                }
-                Some(None) => patch.holes.push(stripe..stripe + 1),
-                // The sources disagree, so an entry after the target has written the stripe, and will write it here too.
-                _ if seen.iter().any(|version| *version != seen[0]) => {}
-                _ => match seen.first().filter(|_| has_heard_all).ok_or(RetryReason::TooFewSources)? {
-                    Some(version) => versions.insert(stripe..stripe + 1, *version),
-                    None => patch.holes.push(stripe..stripe + 1),
-                },
-            }
-            whole.insert(std::mem::replace(&mut run_start, stripe + 1), std::mem::take(&mut run).into());
-        }
-        whole.insert(run_start, run.into());
-        patch.fragment_range = FragmentRange {
-            extents: extents(versions),
-            fragments: code::encode(&whole, self.inode.fragment_index(self.healer.id.slot())),
-        };
-        Ok(patch)
+        let (has_heard_all, index) =
+            (self.has_heard_all(&fragment_ranges), self.inode.fragment_index(self.healer.id.slot()));
+        let wanted = wanted.overlapping(&stripes).cloned().collect();
+        let is_long = stripes.end - stripes.start >= JOB_STRIPES_MIN;
+        let work = move || Ok(recode(&fragment_ranges, stripes, &wanted, has_heard_all, index));
+        self.healer.load(Deferred::new(is_long, work)).await?
     }
 
     async fn ask_one(&mut self, want: Want) -> Result<Data> {
@@ -441,10 +423,16 @@ impl<'a> Copier<'a> {
                 Finding::Data(data) => Some((target, data)),
                 _ => None,
             },
-            None => match healer.ask(source, query(inode, target, want)).await? {
-                (_, Answer::Copied(at, data)) => Some((at, data)),
-                _ => None,
-            },
+            None => {
+                let asked = Wanted { inode, oldest: target, want };
+                if let Some(supplied) = healer.supplied(source, &asked).filter(|_| !self.is_frozen) {
+                    return Some(supplied);
+                }
+                match healer.ask(source, query(inode, target, asked.want)).await? {
+                    (_, Answer::Copied(at, data)) => Some((at, data)),
+                    _ => None,
+                }
+            }
         }
     }
 
@@ -455,13 +443,17 @@ impl<'a> Copier<'a> {
         self.log(patch, has_data, may_use_reserve).await?;
         lost.iter().for_each(|lost| self.healer.local().backlog().note_damage(self.inode, lost.clone()));
         self.lost.extend(lost);
+        self.end_step(has_data).await;
+        Ok(())
+    }
+
+    async fn end_step(&mut self, has_copied: bool) {
         self.steps += 1;
         let now = self.healer.now();
-        self.healer.local().backlog().progress().note_step(self.inode, self.steps, has_data, now);
-        while self.healer.local().backlog().progress().awaits_turn(self.inode) {
+        self.healer.local().backlog().note_step(self.inode, self.steps, has_copied, now);
+        while self.healer.local().backlog().awaits_turn(self.inode) {
             self.healer.peers.sleep(REPAIR_RETRY_AFTER).await;
         }
-        Ok(())
     }
 
     async fn log(&self, patch: Patch, has_data: bool, may_use_reserve: bool) -> Result<()> {
@@ -484,6 +476,44 @@ impl<'a> Copier<'a> {
             local.log(self.inode, WalRecord::Patch(patch))
         })
     }
+}
+
+/// The patch that gives the fragments with this `index` of those `stripes` that are `wanted`.
+fn recode(
+    fragment_ranges: &[Option<FragmentRange>; SET_SIZE],
+    stripes: Range<u64>,
+    wanted: &RangeSet<u64>,
+    has_heard_all: bool,
+    index: usize,
+) -> Result<Patch> {
+    let (mut whole, mut patch, mut versions) = (Stripes::default(), Patch::default(), RangeMap::new());
+    let mut run = Vec::new();
+    let mut run_start = stripes.start;
+    for stripe in stripes.clone() {
+        let seen: Vec<Option<u64>> =
+            fragment_ranges.iter().flatten().map(|fragment_range| fragment_range.version(stripe)).collect();
+        let votes = |version: Option<u64>| seen.iter().filter(|other| **other == version).count();
+        let agreed = seen.iter().copied().find(|version| votes(*version) >= DATA_FRAGMENTS);
+        match agreed {
+            _ if !wanted.contains(&stripe) => {}
+            Some(Some(version)) if code::decode(fragments_of(fragment_ranges, stripe, version), &mut run) => {
+                versions.insert(stripe..stripe + 1, version);
+                continue;
+            }
+            Some(None) => patch.holes.push(stripe..stripe + 1),
+            // The sources disagree, so an entry after the target has written the stripe, and will write it here too.
+            _ if seen.iter().any(|version| *version != seen[0]) => {}
+            _ => match seen.first().filter(|_| has_heard_all).ok_or(RetryReason::TooFewSources)? {
+                Some(version) => versions.insert(stripe..stripe + 1, *version),
+                None => patch.holes.push(stripe..stripe + 1),
+            },
+        }
+        whole.insert(std::mem::replace(&mut run_start, stripe + 1), std::mem::take(&mut run).into());
+    }
+    whole.insert(run_start, run.into());
+    patch.fragment_range =
+        FragmentRange { extents: extents(versions), fragments: code::encode(&whole, index) };
+    Ok(patch)
 }
 
 /// Applies the buffered entries that lead from one version to a committed one, unless any is missing.

@@ -1,7 +1,8 @@
 //! Healing: everything that a server does of its own accord.
 //!
 //! `anti_entropy` finds the inodes on which this server is behind, and `repair` copies what it has missed, if need be
-//! by a leader's `relay`. `unsettled` finds what dead clients began, `tombstones` erases what is left of deleted inodes, and `quarantine` keeps aside what
+//! by a leader's `relay`. A rebuild takes `small` inodes together and the `weakest` first, at the `pace` that the farm allows.
+//! `unsettled` finds what dead clients began, `tombstones` erases what is left of deleted inodes, and `quarantine` keeps aside what
 //! the peers have forgotten. `ruins` says when to give up on an inode. All are async tasks, which reach their own server
 //! through [`Local`] and the other five through [`Peers`].
 
@@ -12,14 +13,17 @@ mod backlog;
 mod copy;
 mod history;
 mod ledger;
+mod pace;
 mod progress;
 mod quarantine;
 mod relay;
 mod repair;
 mod ruins;
 mod salvage;
+mod small;
 mod tombstones;
 mod unsettled;
+mod weakest;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -33,7 +37,7 @@ use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::message::Surrender;
 use sixfold_protocol::query::{Answer, Inspected, Query};
-use sixfold_protocol::{InodeId, Instant, ServerId, SetId};
+use sixfold_protocol::{InodeId, Instant, ServerId, SetId, unless_planted};
 use sixfold_store::Deferred;
 
 pub(crate) use self::backlog::Backlog;
@@ -124,6 +128,8 @@ pub(crate) struct Healer {
     node: Arc<Mutex<ServerState>>,
     peers: Arc<dyn Peers>,
     collector: Arc<dyn Collector>,
+    /// What has been fetched ahead for this task's one repair.
+    supplies: Option<Arc<[small::Supply]>>,
 }
 
 impl Healer {
@@ -134,7 +140,7 @@ impl Healer {
         peers: Arc<dyn Peers>,
         collector: Arc<dyn Collector>,
     ) -> Self {
-        let healer = Self { id, node, peers, collector: collector.clone() };
+        let healer = Self { id, node, peers, collector: collector.clone(), supplies: None };
         healer.spawn(healer.clone().run_anti_entropy());
         healer.spawn(healer.clone().watch_unsettled(collector));
         healer.spawn(healer.clone().erase_tombstones_for_ever());
@@ -161,6 +167,15 @@ impl Healer {
             && let Some(inode) = local.backlog().start_next()
         {
             self.spawn(self.clone().repair_wanted(inode));
+        }
+        let repairs = local.backlog().count_repairing();
+        if local.backlog().pace.begin(repairs) {
+            self.spawn(self.clone().keep_pace());
+        }
+        if unless_planted!(weakest::is_rebuilding(local), "rebuild-in-any-order", false)
+            && !std::mem::replace(&mut local.backlog().is_finding_weakest, true)
+        {
+            self.spawn(self.clone().find_weakest());
         }
         self.start_chores(local);
         if local.backlog().begin_naming() {

@@ -95,13 +95,22 @@ pub(super) fn is_contradicted<'a>(
     copies.into_iter().filter(lacks).count() > LACKING_MAX
 }
 
+/// How things stand here before the peers are asked. What is committed here has reached five servers by then, so if the
+/// peers lack it, that cannot be because it is still on its way to them.
+#[derive(Clone, Copy)]
+pub(super) struct Outset {
+    pub(super) ours: ReplicaState,
+    /// The server has been told of a commit.
+    heard_of: bool,
+    pub(super) is_salvage: bool,
+    /// No peer was still to be brought up to date by a salvage.
+    may_dispute: bool,
+}
+
 /// What the peers show of one inode.
 struct Evidence {
     views: Vec<View>,
     is_forgotten: bool,
-    is_salvage: bool,
-    /// No peer was still to be brought up to date by a salvage.
-    may_dispute: bool,
 }
 
 impl Healer {
@@ -135,14 +144,18 @@ impl Healer {
             match self.repair_once(inode).await {
                 Err(RetryReason::Moved) => {}
                 Ok(found) => {
-                    let point = SyncPoint::of(self.local().store(), &[inode]);
-                    self.local().backlog().note_whole(inode, point);
+                    self.note_whole(inode);
                     return Ok(found);
                 }
                 reason => return reason,
             }
         }
         Err(RetryReason::Moved)
+    }
+
+    pub(super) fn note_whole(&self, inode: InodeId) {
+        let point = SyncPoint::of(self.local().store(), &[inode]);
+        self.local().backlog().note_whole(inode, point);
     }
 
     async fn repair_once(&self, inode: InodeId) -> Result<Found> {
@@ -162,29 +175,37 @@ impl Healer {
     }
 
     async fn repair_from_peers(&self, inode: InodeId) -> Result<Found> {
-        // Our own state is read first. What is committed here has reached five servers by now, so if the peers then
-        // lack it, that cannot be because it is still on its way to them.
-        let (ours, heard_of, is_salvage) = self.with_local(|local| {
-            let heard_of = local.buffer(inode).is_some_and(|buffered| buffered.committed().next().is_some());
-            Ok((local.copy(inode)?.replica_state, heard_of, local.peering().is_at(Step::Run)))
-        })?;
-        let may_dispute = !self.local().peering().is_set_salvaging();
-        let evidence = if is_salvage {
-            Evidence {
-                views: self.inspect_for_salvage(inode).await?,
-                is_forgotten: false,
-                is_salvage,
-                may_dispute,
-            }
-        } else {
-            let views = self.inspect(&[inode], four_agree).await.concat();
-            Evidence { is_forgotten: is_forgotten(&views), views, is_salvage: false, may_dispute }
+        let outset = self.outset(inode)?;
+        let views = match outset.is_salvage {
+            true => self.inspect_for_salvage(inode).await?,
+            false => self.inspect(&[inode], four_agree).await.concat(),
         };
+        self.repair_as_shown(inode, outset, views).await
+    }
+
+    pub(super) fn outset(&self, inode: InodeId) -> Result<Outset> {
+        self.with_local(|local| {
+            Ok(Outset {
+                ours: local.copy(inode)?.replica_state,
+                heard_of: local.buffer(inode).is_some_and(|buffered| buffered.committed().next().is_some()),
+                is_salvage: local.peering().is_at(Step::Run),
+                may_dispute: !local.peering().is_set_salvaging(),
+            })
+        })
+    }
+
+    pub(super) async fn repair_as_shown(
+        &self,
+        inode: InodeId,
+        outset: Outset,
+        views: Vec<View>,
+    ) -> Result<Found> {
         if !self.local().peering().may_heal() {
             return Err(RetryReason::TooFewSources);
         }
-        let found = self.follow(inode, ours, heard_of, &evidence).await?;
-        if !evidence.is_salvage {
+        let evidence = Evidence { is_forgotten: !outset.is_salvage && is_forgotten(&views), views };
+        let found = self.follow(inode, outset, &evidence).await?;
+        if !outset.is_salvage {
             self.with_local(|local| confirm(local, inode, &evidence.views))?;
         }
         Ok(found)
@@ -205,15 +226,10 @@ impl Healer {
         Ok(views)
     }
 
-    /// Brings the copy, which stood at `ours` before the peers were asked, to what they show.
-    async fn follow(
-        &self,
-        inode: InodeId,
-        ours: ReplicaState,
-        heard_of: bool,
-        evidence: &Evidence,
-    ) -> Result<Found> {
-        let Evidence { views, is_forgotten, is_salvage, may_dispute } = evidence;
+    /// Brings the copy to what the peers show.
+    async fn follow(&self, inode: InodeId, outset: Outset, evidence: &Evidence) -> Result<Found> {
+        let (&Outset { ours, heard_of, ref is_salvage, ref may_dispute }, Evidence { views, is_forgotten }) =
+            (&outset, evidence);
         let (target, metadata) = decided_version(views, *is_salvage).ok_or(RetryReason::TooFewSources)?;
         if !is_salvage && self.with_local(|local| would_lose_held_commit(local, inode, target))? {
             self.local().dispute(inode, ours.committed);
@@ -355,7 +371,7 @@ pub(super) fn whole(views: &[View]) -> impl Iterator<Item = &View> + Clone {
 
 /// Whether four whole copies end at one version. They can supply all that is decided, so the fifth is
 /// not needed.
-fn four_agree(views: &[View]) -> bool {
+pub(super) fn four_agree(views: &[View]) -> bool {
     let ends = || whole(views).map(|(_, view)| view.replica_state.last);
     ends().any(|end| ends().filter(|other| *other == end).count() >= READ_QUORUM)
 }

@@ -12,7 +12,7 @@ use sixfold_store::Deferred;
 use super::ServerState;
 use crate::jobs::Lister;
 use crate::sync_point::SyncPoint;
-use crate::{Result, frozen, operator, queries};
+use crate::{Result, frozen, operator, queries, reads};
 
 impl ServerState {
     pub(super) fn handle_query(&mut self, link: LinkId, serial: u64, query: Query) -> Result<()> {
@@ -33,6 +33,15 @@ impl ServerState {
             Query::Copy(inode, oldest, want) => {
                 return self.shard.reads.copy(&mut context!(self), link, serial, inode, oldest, want);
             }
+            Query::CopyMany(wanted) => {
+                let read = reads::copy_many(&mut context!(self), wanted)?;
+                return self.answer_once_read(link, serial, read, shown);
+            }
+            Query::Owed(cursor) => {
+                let read = self.store.owed_from(cursor.into());
+                let read = read.map(|(owed, next)| Answer::Owed(owed, next.map(Into::into)));
+                return self.answer_once_read(link, serial, read, shown);
+            }
             Query::Eras(dead) => self.handle_dead_eras(dead)?,
             Query::Cut(era, step) => self.handle_cut(era, step)?,
             Query::Frozen(..) if !self.admission.serves(self.sessions.host(link).is_some()) => Answer::Unable,
@@ -42,7 +51,7 @@ impl ServerState {
             Query::Held(era, from) if self.peering.is_own_store_intact() => {
                 let read =
                     self.store.held_alone(era, from).map(|(stripes, next)| Answer::Held(stripes, next));
-                return self.answer_once_read(link, serial, read);
+                return self.answer_once_read(link, serial, read, shown);
             }
             Query::Held(..) => Answer::Unable,
             Query::ReadFrozen(inode, at, want) => {
@@ -99,12 +108,13 @@ impl ServerState {
                     link,
                     serial,
                     self.store.ledger().page(from).map(Answer::Ledger),
+                    shown,
                 );
             }
             Query::Debts(DebtsOf { set, since, from }) => {
                 let since = since.filter(|it| it.connection == (self.peering.boot(), link.0));
                 let read = self.store.ledger().debts().page(set, since.map(|it| it.count), from);
-                return self.answer_once_read(link, serial, read.map(Answer::Debts));
+                return self.answer_once_read(link, serial, read.map(Answer::Debts), shown);
             }
             Query::Arrears(debts) if self.peering.is_own_store_intact() => {
                 let (read, is_mending) = (
@@ -112,7 +122,7 @@ impl ServerState {
                     self.peering.is_mending_here(),
                 );
                 let read = read.map(move |arrears| Answer::Arrears(Arrears { is_mending, ..arrears }));
-                return self.answer_once_read(link, serial, read);
+                return self.answer_once_read(link, serial, read, shown);
             }
             Query::Arrears(_) => Answer::Unable,
             Query::Stints { slot, back_from } => {
@@ -136,15 +146,21 @@ impl ServerState {
         }
     }
 
-    fn answer_once_read(&mut self, link: LinkId, serial: u64, read: Deferred<Answer>) -> Result<()> {
+    fn answer_once_read(
+        &mut self,
+        link: LinkId,
+        serial: u64,
+        read: Deferred<Answer>,
+        mut shown: SyncPoint,
+    ) -> Result<()> {
         let answer = if !read.needs_disk() {
             read.load()?
-        } else if self.shard.jobs.add_answer(link, serial, read) {
+        } else if self.shard.jobs.add_answer(link, serial, read, std::mem::take(&mut shown)) {
             return Ok(());
         } else {
             Answer::Unable
         };
-        self.shard.reads.answer(&mut context!(self), link, serial, answer, SyncPoint::default());
+        self.shard.reads.answer(&mut context!(self), link, serial, answer, shown);
         Ok(())
     }
 

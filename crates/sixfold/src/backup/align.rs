@@ -38,7 +38,9 @@ pub(super) enum Lack {
 pub(super) fn align(folders: &mut [Folder], progress: &mut Progress) -> Result<BTreeMap<InodeId, Lack>> {
     let (mut lacks, mut count, set) = (BTreeMap::new(), 0_u64, folders[0].server.set());
     align_eras(folders)?;
-    let known_damage = folders.iter_mut().flat_map(|it| std::iter::from_fn(|| it.store.poll_damaged()));
+    let known_damage = folders
+        .iter_mut()
+        .flat_map(|it| std::iter::from_fn(|| it.store.poll_damaged().or_else(|| it.store.poll_owed())));
     let damaged = BTreeSet::from_iter(known_damage.map(|(inode, _)| inode));
     let mut cursor = Cursor::over_all_buckets();
     while let Some(scope) = cursor.scope() {

@@ -4,12 +4,22 @@ use std::fmt;
 
 use sixfold_protocol::ServerId;
 use sixfold_protocol::drive::{DriveHealth, DriveState};
+use sixfold_protocol::query::Health;
 
 use crate::advice::program;
 use crate::words::size;
 
-/// One line for each drive.
-pub(super) fn describe(f: &mut fmt::Formatter, server: ServerId, drives: &[DriveHealth]) -> fmt::Result {
+/// One line for each drive, and one for the flash before them.
+pub(super) fn describe(f: &mut fmt::Formatter, server: ServerId, health: &Health) -> fmt::Result {
+    let Health { drives, flash_bytes, flash_free_bytes, .. } = health;
+    if !drives.is_empty() {
+        write!(
+            f,
+            "\n    flash of server {server}: {} of {} free",
+            size(*flash_free_bytes),
+            size(*flash_bytes)
+        )?;
+    }
     for DriveHealth { name, state, total_bytes, free_bytes, held_bytes, owed_bytes } in drives {
         write!(f, "\n    drive {} of server {server}: ", name.escape_debug())?;
         let held = size(*held_bytes);

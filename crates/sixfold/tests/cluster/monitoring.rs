@@ -72,7 +72,7 @@ impl Drop for Prometheus {
 #[test]
 fn every_dashboard_query_has_data_and_lost_servers_raise_alerts() {
     Ran::new(Command::new("promtool").args(["check", "config"]).arg(shipped("prometheus.yml"))).succeeded();
-    let cluster = Cluster::up(&format!("--sets 1 --mounts 2 --metrics-port {FIRST_PORT}"));
+    let cluster = Cluster::up(&format!("--sets 1 --mounts 2 --drives 1 --metrics-port {FIRST_PORT}"));
     let prometheus = Prometheus::start(&cluster);
     let await_data = |query: &str| {
         eventually(&format!("{query} has data"), || {

@@ -59,6 +59,8 @@ pub trait Bay: Send + Sync {
     fn length(&self, drive: Label, segment: u64) -> io::Result<u64>;
     /// Reads whole blocks of a segment. Holes, what lies past the end, and a file that is missing give zeros.
     fn read(&self, drive: Label, segment: u64, offsets: Range<u64>, cache: Cache) -> io::Result<Blocks>;
+    /// Has the host's cache fetch a part of a segment, which is about to be read.
+    fn read_ahead(&self, drive: Label, segment: u64, offsets: Range<u64>, cache: Cache) -> io::Result<()>;
     /// Writes and syncs at the end of a segment, and fails with `NotFound` unless that is at `offset`.
     fn append(&self, drive: Label, segment: u64, offset: u64, blocks: Blocks) -> io::Result<()>;
     /// Frees parts of a segment, if it exists.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, lchown};
 use std::path::{Path, PathBuf};
@@ -16,7 +17,7 @@ use sixfold_protocol::ServerId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder::{PRIVATE, about, file_at, if_found, punch_holes, read_blocks};
-use super::watched::WatchedThreads;
+use super::watched::{Turn, WatchedThreads};
 use super::{Bay, Blocks, Cache, DriveId, FileName, Found, Label};
 use crate::Identity;
 
@@ -30,6 +31,8 @@ const READ_PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// So many files are examined, or holes punched, in one call. Even with a seek for each, that is well within the patience.
 const SEEKS_AT_ONCE: usize = 32;
+/// The kernel cuts advice to read ahead down to the device's largest request, which is seldom less than this.
+const ADVISED_BYTES_MAX: u64 = 512 << 10;
 
 /// A folder on which a drive may be mounted.
 pub struct FolderBay {
@@ -119,7 +122,7 @@ impl Bay for FolderBay {
 
     fn read(&self, drive: Label, segment: u64, offsets: Range<u64>, cache: Cache) -> io::Result<Blocks> {
         let path = self.path_of(drive, segment);
-        self.threads.call(READ_PATIENCE, move || {
+        self.threads.call_in(turn_of(cache), READ_PATIENCE, move || {
             let mut blocks = Blocks::zeros(offsets.end - offsets.start);
             let flags = if cache == Cache::Bypass { OFlags::DIRECT } else { OFlags::empty() };
             let opened = match File::options().read(true).custom_flags(flags.bits() as i32).open(&path) {
@@ -128,13 +131,26 @@ impl Bay for FolderBay {
             };
             match if_found(opened)? {
                 Some(file) => {
-                    // Clients read ahead by themselves.
+                    // Only the store knows where a file's piece ends.
                     rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
                     read_blocks(&file, offsets.start, &mut blocks).map_err(about(&path))?;
                 }
                 None => _ = path.with_file_name("").metadata()?,
             }
             Ok(blocks)
+        })
+    }
+
+    fn read_ahead(&self, drive: Label, segment: u64, offsets: Range<u64>, cache: Cache) -> io::Result<()> {
+        let path = self.path_of(drive, segment);
+        self.threads.call_in(turn_of(cache), READ_PATIENCE, move || {
+            let file = File::open(path)?;
+            for start in offsets.clone().step_by(ADVISED_BYTES_MAX as usize) {
+                let length = NonZeroU64::new(ADVISED_BYTES_MAX.min(offsets.end - start));
+                rustix::fs::fadvise(&file, start, length, Advice::WillNeed)?;
+            }
+            // The advice does not wait, and the drive's spare time must not be given out again until this has used it.
+            if cache == Cache::Spare { file.read_exact_at(&mut [0], offsets.end - 1) } else { Ok(()) }
         })
     }
 
@@ -165,6 +181,10 @@ impl Bay for FolderBay {
         let path = self.path_of(drive, segment);
         self.threads.call(PATIENCE, move || if_found(fs::remove_file(path)).map(drop))
     }
+}
+
+fn turn_of(cache: Cache) -> Turn {
+    if cache == Cache::Use { Turn::Next } else { Turn::Spare }
 }
 
 fn to_write() -> OpenOptions {

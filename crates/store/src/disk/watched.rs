@@ -1,4 +1,7 @@
 //! Threads that make one drive's system calls, so that a drive which hangs takes no other thread with it.
+//!
+//! They also share the drive's time. Rebuilding and the scrub have one call running at most, which is enough to keep an idle
+//! drive busy. Clients have the other three threads, so their calls never queue behind those, and never starve them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,6 +20,15 @@ const WAITING_MAX: usize = 128;
 /// A thread that has had nothing to do for this long ends.
 const IDLE_MAX: Duration = Duration::from_secs(5);
 
+/// Which queue a call waits in.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Turn {
+    Next,
+    Spare,
+}
+
+type Call = Box<dyn FnOnce() + Send>;
+
 #[derive(Default)]
 pub(super) struct WatchedThreads(Arc<Shared>);
 
@@ -28,13 +40,20 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    waiting: VecDeque<Box<dyn FnOnce() + Send>>,
+    /// By turn.
+    waiting: [VecDeque<Call>; 2],
+    is_spare_running: bool,
     /// When each running call began, oldest first.
     running: Vec<Instant>,
     threads: usize,
 }
 
 impl State {
+    fn next_turn(&self) -> Option<Turn> {
+        let has_call = |turn: &Turn| !self.waiting[*turn as usize].is_empty();
+        [Turn::Spare, Turn::Next].into_iter().skip(self.is_spare_running.into()).find(has_call)
+    }
+
     /// How much longer to wait, unless some call has been running for all of the `patience`. Time in the queue does not
     /// count, since a drive that is only busy must still be read.
     fn time_left(&self, patience: Duration) -> io::Result<Duration> {
@@ -44,18 +63,27 @@ impl State {
 }
 
 impl WatchedThreads {
-    /// A call that has been given up may still take effect later.
     pub(super) fn call<T: Send + 'static>(
         &self,
         patience: Duration,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        self.call_in(Turn::Next, patience, work)
+    }
+
+    /// A call that has been given up may still take effect later.
+    pub(super) fn call_in<T: Send + 'static>(
+        &self,
+        turn: Turn,
+        patience: Duration,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
         let ((answer, answered), mut state) = (mpsc::sync_channel(1), self.0.state.lock());
         let mut time_left = state.time_left(patience)?;
-        if state.waiting.len() == WAITING_MAX {
+        if state.waiting[turn as usize].len() == WAITING_MAX {
             return Err(hangs());
         }
-        if state.threads < THREADS_MAX.min(state.running.len() + state.waiting.len() + 1) {
+        if state.threads < THREADS_MAX.min(state.running.len() + state.waiting.iter().flatten().count() + 1) {
             let shared = self.0.clone();
             match thread::Builder::new().name("drive".into()).spawn(move || shared.serve()) {
                 Ok(_) => state.threads += 1,
@@ -63,7 +91,7 @@ impl WatchedThreads {
                 Err(_) => {}
             }
         }
-        state.waiting.push_back(Box::new(move || drop(answer.send(work()))));
+        state.waiting[turn as usize].push_back(Box::new(move || drop(answer.send(work()))));
         drop(state);
         self.0.has_work.notify_one();
         loop {
@@ -80,12 +108,17 @@ impl Shared {
     fn serve(&self) {
         let mut state = self.state.lock();
         loop {
-            if let Some(work) = state.waiting.pop_front() {
+            if let Some(turn) = state.next_turn()
+                && let Some(work) = state.waiting[turn as usize].pop_front()
+            {
                 let began = Instant::now();
+                state.is_spare_running |= turn == Turn::Spare;
                 state.running.push(began);
                 parking_lot::MutexGuard::unlocked(&mut state, work);
                 state.running.extract_if(.., |at| *at == began).next();
-            } else if self.has_work.wait_for(&mut state, IDLE_MAX).timed_out() && state.waiting.is_empty() {
+                state.is_spare_running &= turn != Turn::Spare;
+            } else if self.has_work.wait_for(&mut state, IDLE_MAX).timed_out() && state.next_turn().is_none()
+            {
                 state.threads -= 1;
                 return;
             }
@@ -108,11 +141,30 @@ mod tests {
         assert_eq!(threads.call(patience, move || Ok(released.recv())).unwrap_err().kind(), AWAY);
         let refused = threads.call(patience, || -> io::Result<()> { panic!("it was not refused") });
         assert_eq!(refused.unwrap_err().kind(), AWAY);
-        assert_eq!(threads.0.state.lock().waiting.len(), 0);
+        assert_eq!(threads.0.state.lock().waiting.iter().flatten().count(), 0);
         drop(release);
         while !threads.0.state.lock().running.is_empty() {
             thread::yield_now();
         }
         assert_eq!(threads.call(Duration::from_secs(60), || Ok(7)).unwrap(), 7);
+    }
+
+    #[test]
+    fn a_client_passes_any_number_of_calls_in_spare_time() {
+        let (threads, gate, patience) = (WatchedThreads::default(), Arc::new(Mutex::new(())), IDLE_MAX * 60);
+        let closed = gate.lock();
+        thread::scope(|scope| {
+            for _ in 0..2 * THREADS_MAX {
+                let (threads, gate) = (&threads, gate.clone());
+                let pass = move || Ok(gate.lock()).map(drop);
+                scope.spawn(move || threads.call_in(Turn::Spare, patience, pass).unwrap());
+            }
+            let counts = |state: &State| (state.running.len(), state.waiting[Turn::Spare as usize].len());
+            while counts(&threads.0.state.lock()) != (1, 2 * THREADS_MAX - 1) {
+                thread::yield_now();
+            }
+            assert_eq!(threads.call(patience, || Ok(7)).unwrap(), 7);
+            drop(closed);
+        });
     }
 }

@@ -291,7 +291,7 @@ impl Move {
                 }
             }
             let spans = Vec::from_iter(current.iter().map(|(_, span)| span.clone()));
-            let good = read::load(storage, inode, &spans, Cache::Use);
+            let good = read::load(storage, inode, &spans, Cache::Spare);
             for (key, old) in current {
                 let is_whole = |(_, run): &(u64, Bytes)| (run.len() / FRAGMENT) as u64 == old.count();
                 if let Some((first, run)) = good.within(old.stripes.clone()).next().filter(is_whole) {

@@ -1,22 +1,23 @@
 //! Finding the fragments that a store **owes**: those whose rows name a lost segment.
 //!
-//! A search reads only the index, and reports them as damaged. The server rebuilds them as it would any others, so they land
-//! on flash, and the mover takes them from there.
+//! A search reads only the index. The server rebuilds what it reports as it would damaged fragments, so they land on flash, and
+//! the mover takes them from there. Unlike damage, they need not be remembered for a restart.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use sixfold_protocol::{InodeId, Instant};
 
 use super::mover::SEARCHED_ROWS_MAX;
 use crate::error::Result;
-use crate::extent_store::SEGMENT;
 use crate::format::row;
 use crate::kept;
 use crate::storage::Storage;
 
 /// Fewer than the store keeps reports of.
 const REPORTS_MAX: usize = 1024;
+
+/// Some stripes of each of some inodes.
+pub(crate) type Runs = Vec<(InodeId, Range<u64>)>;
 
 #[derive(Default)]
 pub(super) struct Owed {
@@ -31,7 +32,6 @@ pub(super) struct Owed {
 
 pub(crate) struct OwedSearch {
     cursor: Option<Vec<u8>>,
-    lost: BTreeSet<u64>,
 }
 
 impl Owed {
@@ -52,10 +52,10 @@ impl Owed {
         }
     }
 
-    pub(super) fn poll_search(&mut self, lost: impl FnOnce() -> BTreeSet<u64>) -> Option<OwedSearch> {
+    pub(super) fn poll_search(&mut self) -> Option<OwedSearch> {
         let cursor = self.cursor.take_if(|_| !self.is_searching)?;
         self.is_searching = true;
-        Some(OwedSearch { cursor: Some(cursor), lost: lost() })
+        Some(OwedSearch { cursor: Some(cursor) })
     }
 
     pub(super) fn handle_search(&mut self, search: OwedSearch) {
@@ -72,27 +72,54 @@ impl Owed {
 impl OwedSearch {
     pub(super) fn run(&mut self, storage: &Storage) -> Result<()> {
         let Some(cursor) = self.cursor.take() else { return Ok(()) };
-        let mut owed = Vec::<(InodeId, Range<u64>)>::new();
-        for (count, row) in
-            kept::all_spans_from(&cursor).into_iter().flat_map(|keys| storage.scan(keys)).enumerate()
-        {
-            let (key, value) = row?;
-            if count == SEARCHED_ROWS_MAX || owed.len() == REPORTS_MAX {
-                self.cursor = Some(key.to_vec());
-                break;
-            }
-            let span = kept::span_in(storage, &key, &value)?;
-            let is_lost =
-                span.addresses().is_some_and(|stored| self.lost.contains(&(stored.start / SEGMENT)));
-            let Some(inode) = row::inode_in_bucket(&key).filter(|_| is_lost) else { continue };
-            match owed.last_mut() {
-                Some((last, stripes)) if (*last, stripes.end) == (inode, span.stripes.start) => {
-                    stripes.end = span.stripes.end
-                }
-                _ => owed.push((inode, span.stripes)),
-            }
-        }
-        owed.into_iter().for_each(|(inode, stripes)| storage.report_bad_fragments(inode, stripes));
+        let owed;
+        (owed, self.cursor) = page(storage, &cursor)?;
+        owed.into_iter().for_each(|(inode, stripes)| storage.report_owed(inode, stripes));
         Ok(())
     }
+}
+
+/// The first stripes that are owed from a key on, and the key at which to go on.
+pub(crate) fn page(storage: &Storage, cursor: &[u8]) -> Result<(Runs, Option<Vec<u8>>)> {
+    let (mut owed, ranges) = (Runs::new(), kept::all_spans_from(cursor));
+    for (count, row) in ranges.into_iter().flat_map(|keys| storage.scan(keys)).enumerate() {
+        let (key, value) = row?;
+        if count == SEARCHED_ROWS_MAX || owed.len() == REPORTS_MAX {
+            return Ok((owed, Some(key.to_vec())));
+        }
+        add_if_owed(storage, &key, &value, &(0..u64::MAX), &mut owed)?;
+    }
+    Ok((owed, None))
+}
+
+/// Those of some stripes that are owed, in the head or in any kept version.
+pub(crate) fn among(storage: &Storage, runs: Runs) -> Result<Runs> {
+    let mut owed = Runs::new();
+    for (inode, stripes) in runs {
+        let in_layers = row::kept_span(inode, 0, 0)..row::kept_span(inode, u32::MAX, 0);
+        for row in [row::spans(inode, &stripes), in_layers].into_iter().flat_map(|keys| storage.scan(keys)) {
+            let (key, value) = row?;
+            add_if_owed(storage, &key, &value, &stripes, &mut owed)?;
+        }
+    }
+    Ok(owed)
+}
+
+fn add_if_owed(
+    storage: &Storage,
+    key: &[u8],
+    value: &[u8],
+    within: &Range<u64>,
+    owed: &mut Runs,
+) -> Result<()> {
+    let span =
+        kept::span_in(storage, key, value)?.within(within).filter(|span| storage.routes().is_owed(span));
+    let Some((inode, span)) = row::inode_in_bucket(key).zip(span) else { return Ok(()) };
+    match owed.last_mut() {
+        Some((last, stripes)) if (*last, stripes.end) == (inode, span.stripes.start) => {
+            stripes.end = span.stripes.end
+        }
+        _ => owed.push((inode, span.stripes)),
+    }
+    Ok(())
 }

@@ -1,6 +1,6 @@
 //! Where each segment is, for reads on any thread.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,12 +8,16 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 
 use crate::disk::{AWAY, Bay, Blocks, Cache, DriveId, Label};
+use crate::extent_store::SEGMENT;
+use crate::span::Span;
 
 /// A segment is listed from before its first write until no read can want it any more.
 #[derive(Default)]
 pub(crate) struct Routes {
     segments: RwLock<BTreeMap<u64, DriveId>>,
     drives: RwLock<BTreeMap<DriveId, Way>>,
+    /// By drive, the segments that are lost. No drive has an empty set.
+    lost: RwLock<BTreeMap<DriveId, BTreeSet<u64>>>,
 }
 
 /// How a drive is reached. One without a way is awaited.
@@ -44,6 +48,31 @@ impl Routes {
             Some(Way::GivenUp) => Ok(Blocks::zeros(offsets.end - offsets.start)),
             None => Err(AWAY.into()),
         }
+    }
+
+    /// The read that follows meets any error again.
+    pub(super) fn read_ahead(&self, drive: DriveId, segment: u64, offsets: Range<u64>, cache: Cache) {
+        let way = self.drives.read().get(&drive).cloned();
+        if let Some(Way::Through(bay, label)) = way {
+            _ = bay.read_ahead(label, segment, offsets, cache);
+        }
+    }
+
+    /// Whether a span's fragments lie in a lost segment.
+    pub(crate) fn is_owed(&self, span: &Span) -> bool {
+        let segment = span.addresses().map(|stored| stored.start / SEGMENT);
+        segment.is_some_and(|segment| self.lost.read().values().any(|lost| lost.contains(&segment)))
+    }
+
+    pub(crate) fn has_lost(&self) -> bool {
+        !self.lost.read().is_empty()
+    }
+
+    pub(super) fn set_lost(&self, drive: DriveId, segments: &BTreeSet<u64>) {
+        match segments.is_empty() {
+            true => self.lost.write().remove(&drive),
+            false => self.lost.write().insert(drive, segments.clone()),
+        };
     }
 
     pub(super) fn add(&self, segment: u64, drive: DriveId) {

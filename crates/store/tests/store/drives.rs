@@ -93,7 +93,7 @@ impl Rig {
         for _ in 0..60 {
             self.store.verify_more();
             self.pass(1);
-            while let Some((inode, stripes)) = self.store.poll_damaged() {
+            while let Some((inode, stripes)) = self.store.poll_owed() {
                 count += stripes.end - stripes.start;
                 let extents = vec![Extent { stripes: stripes.clone(), version: version(1).stripe_version() }];
                 let fragments = [(stripes.start, fragments(stripes, 0))].into_iter().collect();
@@ -125,6 +125,23 @@ fn files_that_were_written_side_by_side_come_to_lie_in_long_pieces_on_all_drives
     rig.restart();
     rig.assert_whole();
     assert!(rig.bays.iter().map(MemoryBay::reads).sum::<u64>() <= STRIPES / 256 + 1);
+}
+
+#[test]
+fn a_stream_costs_a_drive_one_request_for_each_piece_and_a_lone_read_only_itself() {
+    let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+    let bay = disk.add_bay();
+    bay.swap(Some(MemoryDrive::new(IDENTITY, 0)));
+    let mut store = open_with(disk, Options { piece_bytes: 8 << 20, ..OPTIONS() });
+    write_file(&mut store, FILE, 0..3 * STRIPES);
+    pass(&mut store, &mut now, 60);
+    read(&mut store, FILE, 1000..1256);
+    read(&mut store, FILE, 2000..2256);
+    assert_eq!(bay.reads(), 2);
+    for first in (0..3 * STRIPES).step_by(256) {
+        assert!(joined(&read(&mut store, FILE, first..first + 256)) == fragments(first..first + 256, 0));
+    }
+    assert_eq!(bay.reads(), 2 + 2);
 }
 
 #[test]
@@ -171,6 +188,9 @@ fn a_lost_drive_costs_just_what_it_held_and_is_no_loss_of_data() {
         assert!(
             rig.store.may_lack_fragments() && rig.store.drives().iter().any(|drive| drive.owed_bytes > 0)
         );
+        read(&mut rig.store, FILE, 0..STRIPES);
+        assert_eq!(rig.store.poll_damaged(), None, "a restart would have to read every fragment");
+        while rig.store.poll_owed().is_some() {}
         assert_eq!(rig.rebuild(), held);
         assert!(!rig.store.may_lack_fragments() && rig.store.superblock().loss.is_none());
         assert_eq!((rig.on_flash(), rig.store.drives().len()), (0, 4));

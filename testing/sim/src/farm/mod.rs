@@ -31,6 +31,7 @@ mod readers_locks;
 mod rebuilds;
 mod recalls;
 mod recoveries;
+mod refills;
 mod refusals;
 mod relays;
 mod removals;

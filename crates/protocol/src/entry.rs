@@ -38,6 +38,8 @@ pub struct Change<const UNIT: usize> {
     pub dependencies: Dependencies,
     /// The receipts that their clients have had from those sets.
     pub debts: Debts,
+    /// Stripes of `runs` that go on from the entry before, with the version that they share with that one's.
+    pub sequel: Option<Extent>,
 }
 
 impl<const UNIT: usize> Change<UNIT> {
@@ -49,7 +51,7 @@ impl<const UNIT: usize> Change<UNIT> {
 
     /// Makes this change do what `later` does as well.
     pub fn absorb(&mut self, later: Self) {
-        self.metadata = later.metadata;
+        (self.metadata, self.sequel) = (later.metadata, None);
         self.items.extend(later.items);
         self.receipts.extend(later.receipts);
         self.debts.extend(later.debts);
@@ -75,7 +77,22 @@ impl<const UNIT: usize> Change<UNIT> {
             receipts: self.receipts.clone(),
             dependencies: self.dependencies.clone(),
             debts: self.debts.clone(),
+            sequel: self.sequel.clone(),
         }
+    }
+
+    /// The stripes that the change writes, with the versions that they get from the log entry that makes `version`.
+    pub fn extents(&self, version: Version) -> impl Iterator<Item = Extent> {
+        let Extent { stripes: shared, version: sequel } =
+            self.sequel.clone().unwrap_or(Extent { stripes: 0..0, version: 0 });
+        let own = version.stripe_version();
+        self.runs.spans().flat_map(move |Range { start, end }| {
+            let (from, to) = (shared.start.clamp(start, end), shared.end.clamp(start, end));
+            let parts = [(start..from, own), (from..to, sequel), (to..end, own)].into_iter();
+            parts
+                .filter(|(stripes, _)| !stripes.is_empty())
+                .map(|(stripes, version)| Extent { stripes, version })
+        })
     }
 }
 
@@ -134,7 +151,7 @@ impl LogEntry {
 
     /// Roughly the memory that it takes, which is more than its encoding does.
     pub fn weight(&self) -> usize {
-        let Change { metadata, items, holes, runs, receipts, dependencies, debts } = &self.change;
+        let Change { metadata, items, holes, runs, receipts, dependencies, debts, sequel: _ } = &self.change;
         let redundancy = match &self.redundancy {
             Redundancy::None => 0,
             Redundancy::Neighbour(fragments) | Redundancy::First(fragments) => fragments.count() * FRAGMENT,
@@ -169,7 +186,8 @@ pub struct ReplicaState {
 pub struct Extent {
     /// The stripes.
     pub stripes: Range<u64>,
-    /// The [`stripe_version`](Version::stripe_version) of the log entry. Versions are compared only for equality.
+    /// The [`stripe_version`](Version::stripe_version) of the log entry, or that of its [sequel](Change::sequel). Versions are
+    /// compared only for equality.
     pub version: u64,
 }
 
@@ -180,6 +198,15 @@ pub struct FragmentRange {
     pub extents: Vec<Extent>,
     /// Their fragments. One that failed its checksum is left out.
     pub fragments: Fragments,
+}
+
+impl Extent {
+    /// Whether the two give some stripe the same version, which only one log entry can have done.
+    pub fn shares_a_stripe_with(&self, other: &Self) -> bool {
+        self.version == other.version
+            && self.stripes.start < other.stripes.end
+            && other.stripes.start < self.stripes.end
+    }
 }
 
 impl FragmentRange {

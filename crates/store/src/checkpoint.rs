@@ -33,7 +33,7 @@ use crate::lookup::Lookups;
 use crate::memtable::{Delta, Memtable, Older};
 use crate::replicas::{Changed, Counts};
 use crate::segments::{SegmentChanges, SegmentRow};
-use crate::span::{Dead, Place, Span, Spans, not_empty};
+use crate::span::{Dead, Place, Span, Spans, joined, not_empty};
 use crate::state::InodeRow;
 use crate::storage::Storage;
 use crate::tombstones::QueueChange;
@@ -204,7 +204,7 @@ impl Checkpoint {
             lock_keys::update(storage, inode, delta, &mut writes.batch)?;
             writes.add_spans(inode, delta)?;
         }
-        self.moved.iter().flatten().try_for_each(|moved| writes.add_moved(moved))?;
+        writes.add_moved(self.moved.as_deref().unwrap_or_default())?;
         writes.change_queue(&self.tombstones);
         self.ledger.write(storage, &mut writes.batch)?;
         assert!(writes.pack.end() <= self.room.end, "the addresses beyond the room belong to later writes");
@@ -340,7 +340,7 @@ impl Writes<'_> {
             spans.cover(old, drop);
         }
         let cleared = (delta.older() == Older::Cleared).then(|| Span::hole(0..u64::MAX));
-        for span in cleared.into_iter().chain(delta.spans().iter()) {
+        for span in cleared.into_iter().chain(joined(delta.spans().iter())) {
             spans.cover(self.place(inode, span), |hidden| self.free(hidden));
         }
         for span in spans.iter().filter(|span| span.place != Place::Hole) {
@@ -349,19 +349,32 @@ impl Writes<'_> {
         Ok(())
     }
 
-    /// Gives a row its new address, unless this checkpoint or an earlier one has changed the row since the mover read it.
-    fn add_moved(&mut self, Moved { key, old, new }: &Moved) -> Result<()> {
-        let is_unchanged = !self.batch.contains_key(&key[..])
-            && unless_planted!(
-                kept::span_at(self.storage, key)?.as_ref() == Some(old),
-                "move-rows-that-have-changed",
-                true
-            );
-        self.segments.add(new);
-        if is_unchanged {
-            self.batch.insert(key.to_vec(), Some(kept::span_row(key, new)));
+    /// Gives each row its new address, unless this checkpoint or an earlier one has changed the row since the mover read it.
+    /// Neighbours that have come to lie together become one row.
+    fn add_moved(&mut self, all: &[Moved]) -> Result<()> {
+        let mut last: Option<(&Bytes, Span)> = None;
+        for Moved { key, old, new } in all {
+            let is_unchanged = !self.batch.contains_key(&key[..])
+                && unless_planted!(
+                    kept::span_at(self.storage, key)?.as_ref() == Some(old),
+                    "move-rows-that-have-changed",
+                    true
+                );
+            self.segments.add(new);
+            if is_unchanged { old } else { new }.addresses().into_iter().for_each(|unused| self.free(unused));
+            if !is_unchanged {
+                continue;
+            }
+            let mut span = new.clone();
+            if let Some((before, first)) = last.filter(|(before, _)| row::are_spans_of_one_layer(before, key))
+                && let Some(both) = first.with(new).filter(|both| both.count() <= row::SPAN_STRIPES_MAX)
+            {
+                self.batch.insert(before.to_vec(), None);
+                span = both;
+            }
+            self.batch.insert(key.to_vec(), Some(kept::span_row(key, &span)));
+            last = Some((key, span));
         }
-        if is_unchanged { old } else { new }.addresses().into_iter().for_each(|unused| self.free(unused));
         Ok(())
     }
 

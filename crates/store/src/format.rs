@@ -60,7 +60,7 @@ forms! {
     struct Change for entry::Change<FRAGMENT> {
         0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,
         4 receipts: Sparse<Vec<OpId>>, 5 dependencies: Sparse<Map<SetId, [Option<Synced>; 6]>>,
-        6 debts: Sparse<Set<(SetId, OpId)>>,
+        6 debts: Sparse<Set<(SetId, OpId)>>, 16 sequel: Option<Extent>,
     }
     enum Redundancy for entry::Redundancy {
         0 None, 1 Neighbour(0 runs: Runs<FRAGMENT>), 2 Whole(0 runs: Runs<STRIPE>), 3 First(0 runs: Runs<FRAGMENT>),

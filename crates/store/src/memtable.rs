@@ -19,7 +19,7 @@ use sixfold_protocol::{FRAGMENT, InodeId, Version};
 
 use crate::Patch;
 use crate::kept::{Stage, Step};
-use crate::record::{fragment_range_spans, lost_spans};
+use crate::record::{change_spans, fragment_range_spans, lost_spans};
 use crate::span::{Dead, STRIDE, Span, Spans, not_empty};
 
 /// Bounds the time that one read may have to spend on sorting.
@@ -321,15 +321,15 @@ impl Delta {
         bulk: Vec<Span>,
         dead: &mut Dead,
     ) -> Metadata {
-        let Change { metadata, items, holes, runs, receipts: _, dependencies: _, debts: _ } = change;
+        let spans = Vec::from_iter(change_spans(&change, version));
+        let Change { metadata, items, holes, runs, receipts: _, dependencies: _, debts: _, sequel: _ } =
+            change;
         if !self.moved.is_empty() {
             // After a restart, the runs lack the bulk fragments.
             let written = runs.spans().chain(bulk.iter().map(|span| span.stripes.clone()));
             not_empty(written.chain(holes.clone())).for_each(|stripes| self.moved.remove(stripes));
         }
-        let spans =
-            runs.into_iter().map(|(first, run)| Span::in_memory(first, version.stripe_version(), run));
-        self.write(items, holes, spans.chain(bulk), dead);
+        self.write(items, holes, spans.into_iter().chain(bulk), dead);
         if metadata.life == Life::Gone {
             self.clear(dead);
         }

@@ -81,7 +81,7 @@ impl Read {
 
 /// The versions of `spans`. They come out the same on every server, however each has stored them.
 pub(crate) fn extents(spans: &[Span]) -> Vec<Extent> {
-    let joined = spans.chunk_by(|a, b| a.stripes.end == b.stripes.start && a.version == b.version);
+    let joined = spans.chunk_by(Span::is_continued_by);
     let extent = |run: &[Span]| Extent {
         stripes: run[0].stripes.start..run[run.len() - 1].stripes.end,
         version: run[0].version,

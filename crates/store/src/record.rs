@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sixfold_protocol::entry::{FragmentRange, LogEntry, ReplicaState};
+use sixfold_protocol::entry::{Change, Extent, FragmentRange, LogEntry, ReplicaState};
 use sixfold_protocol::id::Era;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::ledger::LedgerPage;
@@ -207,9 +207,7 @@ impl WalRecord {
     pub(crate) fn spans_of_at_least(&self, count: u64) -> Vec<Span> {
         match self {
             Self::Accept(entry) | Self::Learn(entry) => {
-                let runs = entry.change.runs.iter().filter(|(_, run)| (run.len() / FRAGMENT) as u64 >= count);
-                runs.map(|(first, run)| Span::in_memory(first, entry.version.stripe_version(), run.clone()))
-                    .collect()
+                change_spans(&entry.change, entry.version).filter(|span| span.count() >= count).collect()
             }
             Self::Patch(patch) => {
                 fragment_range_spans(&patch.fragment_range).filter(|span| span.count() >= count).collect()
@@ -251,10 +249,15 @@ impl WalRecord {
 }
 
 pub(crate) fn fragment_range_spans(fragment_range: &FragmentRange) -> impl Iterator<Item = Span> {
-    fragment_range.extents.iter().flat_map(|extent| {
-        let runs = fragment_range.fragments.within(extent.stripes.clone());
-        runs.map(|(first, fragments)| Span::in_memory(first, extent.version, fragments))
-    })
+    fragment_range.extents.iter().flat_map(|extent| spans_of(&fragment_range.fragments, extent.clone()))
+}
+
+pub(crate) fn change_spans(change: &Change<FRAGMENT>, version: Version) -> impl Iterator<Item = Span> {
+    change.extents(version).flat_map(|extent| spans_of(&change.runs, extent))
+}
+
+fn spans_of(fragments: &Fragments, Extent { stripes, version }: Extent) -> impl Iterator<Item = Span> {
+    fragments.within(stripes).map(move |(first, fragments)| Span::in_memory(first, version, fragments))
 }
 
 /// The stripes to which a fragment range gives a version, as if it had none of their fragments.

@@ -56,6 +56,24 @@ impl Span {
         Some(address..address + self.count() * STRIDE as u64 - (FRAGMENT as u64 - u64::from(tail)))
     }
 
+    pub(crate) fn is_continued_by(&self, next: &Self) -> bool {
+        (self.stripes.end, self.version) == (next.stripes.start, next.version)
+    }
+
+    /// One span in the extent store for this and the `next`, if that lies right behind it.
+    pub(crate) fn with(&self, next: &Self) -> Option<Self> {
+        let (Place::ExtentStore { address, .. }, Place::ExtentStore { address: behind, tail }) =
+            (&self.place, &next.place)
+        else {
+            return None;
+        };
+        let fits = self.is_continued_by(next)
+            && self.addresses()?.end == *behind
+            && behind - address == self.count() * STRIDE as u64;
+        let place = Place::ExtentStore { address: *address, tail: *tail };
+        fits.then_some(Self { stripes: self.stripes.start..next.stripes.end, version: self.version, place })
+    }
+
     fn fragments_in_memory(&self) -> u64 {
         if matches!(self.place, Place::Memory(_)) { self.count() } else { 0 }
     }
@@ -136,6 +154,23 @@ impl Spans {
     pub(crate) fn fragments_in_memory(&self) -> u64 {
         self.fragments_in_memory
     }
+}
+
+/// Joins neighbours in memory that have one version, so that they share their rows.
+pub(crate) fn joined(spans: impl Iterator<Item = Span>) -> Vec<Span> {
+    let in_memory =
+        |span: &Span| if let Place::Memory(bytes) = &span.place { Some(bytes.clone()) } else { None };
+    let joins = |a: &Span, b: &Span| {
+        a.is_continued_by(b) && a.fragments_in_memory() > 0 && b.fragments_in_memory() > 0
+    };
+    let join = |run: &[Span]| match run {
+        [lone] => lone.clone(),
+        _ => {
+            let fragments = Vec::from_iter(run.iter().filter_map(in_memory)).concat();
+            Span::in_memory(run[0].stripes.start, run[0].version, fragments.into())
+        }
+    };
+    Vec::from_iter(spans).chunk_by(joins).map(join).collect()
 }
 
 /// Leaves out empty ranges, on which a `RangeSet` panics.

@@ -58,7 +58,8 @@ pub(super) fn is_within_bounds(entry: &LogEntry) -> bool {
 pub(super) fn entry<P: Payloads>(
     LogEntry { version, prev, members: _, change, redundancy }: &LogEntry,
 ) -> Result<bool, Invalid> {
-    let Change { metadata: new, items, holes, runs: fragments, receipts: _, dependencies, debts } = change;
+    let Change { metadata: new, items, holes, runs: fragments, receipts: _, dependencies, debts, sequel } =
+        change;
     sets(dependencies.keys().chain(debts.iter().map(|(set, _)| set)))?;
     ensure(
         prev.seq < version.seq && prev.epoch <= version.epoch,
@@ -68,6 +69,7 @@ pub(super) fn entry<P: Payloads>(
     items.keys().try_for_each(item_key)?;
     holes.iter().try_for_each(|hole| stripes(hole, u64::MAX))?;
     runs(fragments)?;
+    sequel.iter().try_for_each(|sequel| stripes(&sequel.stripes, u64::MAX))?;
     match redundancy {
         Redundancy::None => Ok(()),
         Redundancy::Neighbour(fragments) | Redundancy::First(fragments) => runs(fragments),

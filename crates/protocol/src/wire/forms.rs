@@ -243,7 +243,7 @@ forms! {
     struct Change for entry::Change<FRAGMENT> {
         0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,
         4 receipts: Sparse<Vec<OpId>>, 5 dependencies: Sparse<Map<SetId, [Option<Synced>; 6]>>,
-        6 debts: Sparse<Set<(SetId, OpId)>>,
+        6 debts: Sparse<Set<(SetId, OpId)>>, 16 sequel: Option<Extent>,
     }
     struct LogEntry for entry::LogEntry {
         0 version: Version, 1 prev: Version, 2 members: [Option<GrantId>; 6], 3 change: Change,

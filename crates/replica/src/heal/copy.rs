@@ -118,7 +118,11 @@ impl<'a> Copier<'a> {
                 let Data::Extents(theirs, end) = self.ask_one(Want::Extents(from)).await? else {
                     return Err(RetryReason::TooFewSources);
                 };
-                if theirs.iter().any(|extent| extent.version == entry.version.stripe_version()) {
+                if entry
+                    .change
+                    .extents(entry.version)
+                    .any(|ours| theirs.iter().any(|it| it.shares_a_stripe_with(&ours)))
+                {
                     return healer.with_local(|local| local.note_committed(inode, entry.version));
                 }
                 written.remove(from..end.max(from + 1));

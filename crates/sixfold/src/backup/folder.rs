@@ -62,10 +62,10 @@ impl Folder {
     /// Takes the version that `source` has committed. Stripes that this folder has no fragment of are stored as damaged.
     pub(super) fn follow(&mut self, source: &mut Self, inode: InodeId) -> Result<()> {
         let (ours, theirs, mut wanted) = (self.copy(inode)?, source.copy(inode)?, source.versions(inode)?);
-        let mut prepared = ours.superseded.iter().chain(&ours.prepared).map(|entry| entry.version);
-        if let Some(shown) = prepared.rfind(|ours| wanted.iter().any(|(_, it)| *it == ours.stripe_version()))
-        {
-            self.log(inode, WalRecord::Committed(shown))?;
+        let is_shown = |ours: Extent| wanted.overlapping(&ours.stripes).any(|(_, it)| *it == ours.version);
+        let mut prepared = ours.superseded.iter().chain(&ours.prepared);
+        if let Some(shown) = prepared.rfind(|entry| entry.change.extents(entry.version).any(is_shown)) {
+            self.log(inode, WalRecord::Committed(shown.version))?;
         }
         self.log(inode, WalRecord::Restore)?;
         self.log(inode, WalRecord::Discard)?;

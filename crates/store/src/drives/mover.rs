@@ -21,7 +21,7 @@ use crate::extent_store::{Pack, SEGMENT};
 use crate::format::row;
 use crate::kept;
 use crate::reclaim::ReadGuard;
-use crate::span::Span;
+use crate::span::{STRIDE, Span, joined};
 use crate::storage::Storage;
 use crate::{Options, read};
 
@@ -264,7 +264,7 @@ impl Search {
             self.pieces.push(Piece { bytes: BLOCK, leaves_drive, ..Piece::default() });
         }
         let (Some(piece), Some(stored)) = (self.pieces.last_mut(), span.addresses()) else { return };
-        piece.bytes += stored.end - stored.start;
+        piece.bytes += span.count() * STRIDE as u64;
         piece.rows.push((key, span));
         self.claimed.insert(stored);
     }
@@ -292,11 +292,17 @@ impl Move {
             }
             let spans = Vec::from_iter(current.iter().map(|(_, span)| span.clone()));
             let good = read::load(storage, inode, &spans, Cache::Spare);
-            for (key, old) in current {
-                let is_whole = |(_, run): &(u64, Bytes)| (run.len() / FRAGMENT) as u64 == old.count();
-                if let Some((first, run)) = good.within(old.stripes.clone()).next().filter(is_whole) {
-                    let new = pack.add(inode, Span::in_memory(first, old.version, run));
-                    self.moved.push(Moved { key, old, new });
+            let whole = |(key, old): (Bytes, Span)| {
+                let (first, run) = good.within(old.stripes.clone()).next()?;
+                ((run.len() / FRAGMENT) as u64 == old.count())
+                    .then(|| (Span::in_memory(first, old.version, run), (key, old)))
+            };
+            let (loaded, rows): (Vec<_>, Vec<_>) = current.into_iter().filter_map(whole).unzip();
+            let mut rows = rows.into_iter().peekable();
+            for run in joined(loaded.into_iter()) {
+                let placed = pack.add(inode, run);
+                while let Some((key, old)) = rows.next_if(|(_, old)| old.stripes.end <= placed.stripes.end) {
+                    self.moved.extend(placed.within(&old.stripes).map(|new| Moved { key, old, new }));
                 }
             }
         }

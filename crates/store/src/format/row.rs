@@ -65,7 +65,7 @@ pub(crate) enum Kind {
 
 /// A longer span is stored as several. So a search for the spans of some stripes knows at which key to stop, and does
 /// not pass every deleted row from there to the end of the file.
-pub(crate) const SPAN_STRIPES_MAX: u64 = 256;
+pub(crate) const SPAN_STRIPES_MAX: u64 = 1024;
 
 /// The bytes before an item's key or a span's end.
 pub(crate) const INODE_PREFIX: usize = 1 + size_of::<u16>() + size_of::<InodeId>();
@@ -167,6 +167,11 @@ pub(crate) fn span_owner(key: &[u8]) -> Option<InodeId> {
 /// The same for a span in a layer.
 pub(crate) fn kept_span_owner(key: &[u8]) -> Option<InodeId> {
     inode_in_bucket(key).filter(|_| key[0] == Kind::KeptSpan as u8)
+}
+
+/// Whether two spans' keys are of one inode's head, or of one of its layers.
+pub(crate) fn are_spans_of_one_layer(a: &[u8], b: &[u8]) -> bool {
+    a[..a.len() - size_of::<u64>()] == b[..b.len() - size_of::<u64>()]
 }
 
 /// The inode in a key of a kind that sorts by bucket.

@@ -89,6 +89,7 @@ fn entry(redundancy: Redundancy) -> Arc<LogEntry> {
         runs: runs(),
         receipts: vec![RECEIPT],
         dependencies: [(SetId(1), marks().hearsay)].into(),
+        sequel: None,
         debts: [(SetId(2), RECEIPT)].into(),
     };
     let members =
@@ -125,8 +126,11 @@ fn list_wal_records(listing: &mut Listing) {
     let fragment_range =
         FragmentRange { extents: vec![Extent { stripes: 4..6, version: 7 }], fragments: runs() };
     let patch = Patch { items: [(Key("key".into()), None)].into(), holes: vec![1..2, 8..9], fragment_range };
+    let mut with_sequel = Arc::unwrap_or_clone(entry(Redundancy::None));
+    with_sequel.change.sequel = Some(Extent { stripes: 4..5, version: 12 });
     for (name, record) in [
         ("accept", WalRecord::Accept(entry(Redundancy::Neighbour(runs())))),
+        ("accept a sequel", WalRecord::Accept(Arc::new(with_sequel))),
         ("committed", WalRecord::Committed(version(2))),
         ("learn", WalRecord::Learn(entry(Redundancy::None))),
         ("promise", WalRecord::Promise(4)),

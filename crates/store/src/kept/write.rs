@@ -19,7 +19,7 @@ use crate::checkpoint::{Writes, span_rows};
 use crate::error::Result;
 use crate::format::{self, row};
 use crate::memtable::{Delta, Older};
-use crate::span::{Place, Span, Spans};
+use crate::span::{Place, Span, Spans, joined};
 
 const ALL_STRIPES: Range<u64> = 0..u64::MAX;
 
@@ -71,7 +71,7 @@ impl Mover<'_, '_> {
 
     fn set_spans(&mut self, delta: &Delta, layer: Option<u32>) -> Result<()> {
         let cleared = (delta.older() == Older::Cleared).then(|| Span::hole(ALL_STRIPES));
-        let new = Vec::from_iter(cleared.into_iter().chain(delta.spans().iter()));
+        let new = Vec::from_iter(cleared.into_iter().chain(joined(delta.spans().iter())));
         let mut written: RangeSet<u64> = new.iter().map(|span| span.stripes.clone()).collect();
         let mut head = Spans::default();
         head.cover(Span::hole(ALL_STRIPES), drop);

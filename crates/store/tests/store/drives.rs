@@ -145,6 +145,32 @@ fn a_stream_costs_a_drive_one_request_for_each_piece_and_a_lone_read_only_itself
 }
 
 #[test]
+fn a_frame_at_rest_has_a_row_for_every_4_mib_whatever_the_size_of_its_writes() {
+    for call in [2, 32, 256] {
+        let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+        disk.add_bay().swap(Some(MemoryDrive::new(IDENTITY, 0)));
+        let mut store = open_with(disk.clone(), Options { piece_bytes: 8 << 20, ..OPTIONS() });
+        for (seq, first) in (1..).zip((0..STRIPES).step_by(call)) {
+            let (stripes, metadata) = (first..first + call as u64, Metadata { stripes: STRIPES, ..alive() });
+            let runs = [(first, fragments(stripes.clone(), 0))].into_iter().collect();
+            let change =
+                Change { metadata, runs, sequel: Some(Extent { stripes, version: 7 }), ..Change::default() };
+            [FILE, OTHER]
+                .into_iter()
+                .for_each(|file| sync(&mut store, file, WalRecord::Learn(entry(seq, change.clone()))));
+        }
+        pass(&mut store, &mut now, 60);
+        let before = disk.rows_read();
+        assert!(joined(&read(&mut store, FILE, 0..STRIPES)) == fragments(0..STRIPES, 0));
+        assert!(
+            disk.rows_read() - before <= 6,
+            "{} rows after calls of {call} stripes",
+            disk.rows_read() - before
+        );
+    }
+}
+
+#[test]
 fn the_room_of_a_deleted_file_comes_back_also_to_a_drive_that_was_away_across_a_restart() {
     let mut rig = Rig::filled(2);
     write_file(&mut rig.store, OTHER, 0..100);

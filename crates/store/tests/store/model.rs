@@ -142,6 +142,10 @@ impl Model {
 
     fn commit(&mut self, entry: &LogEntry) {
         let change = &entry.change;
+        let version_of = |stripe| match &change.sequel {
+            Some(sequel) if sequel.stripes.contains(&stripe) => sequel.version,
+            _ => entry.version.stripe_version(),
+        };
         let fragments = change
             .runs
             .iter()
@@ -149,7 +153,7 @@ impl Model {
         self.write(
             &change.items,
             &change.holes,
-            fragments.map(|(at, fragment)| (at, (entry.version.stripe_version(), Some(fragment)))).collect(),
+            fragments.map(|(at, fragment)| (at, (version_of(at), Some(fragment)))).collect(),
         );
         self.set_metadata(entry.version, &change.metadata);
     }

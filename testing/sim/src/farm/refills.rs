@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 use sixfold_disk::{MemoryDrive, Snapshot};
-use sixfold_fs::Client;
 use sixfold_fs::inode::Kind;
-use sixfold_protocol::{InodeId, SET_SIZE, ServerId, VolumeId};
+use sixfold_fs::{Client, Locking};
+use sixfold_protocol::message::{Data, Want};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version, VolumeId};
 use sixfold_store::{Identity, Options};
 
 use super::{Farm, MILLISECOND, SECOND, create};
@@ -103,4 +105,24 @@ fn what_two_lost_drives_both_held_is_rebuilt_first() {
     assert!(farm.owed_bytes(0) > 0);
     farm.world.stop(SET_SIZE - 1, Stop::Crash);
     farm.assert_readable(&files, BYTES);
+}
+
+#[test]
+fn a_file_that_is_written_in_order_has_three_versions_at_most_and_is_rebuilt_with_them() {
+    const CALL: usize = 7000;
+    let mut farm = Farm::slower(0);
+    let (file, mount, admin) = (farm.make_file(), farm.world.add_node(None, Locking::Eager), farm.admin());
+    for offset in (0..100 * CALL).step_by(CALL) {
+        let data = contents(0, offset + CALL).slice(offset..);
+        farm.call(mount, async move |client| client.write(file, offset as u64, data).await);
+    }
+    farm.empty(0);
+    farm.await_health().unwrap();
+    let list = async move |client: Client| {
+        client.ask(ServerId(0), Query::Copy(file, Version::ZERO, Want::Extents(0))).await
+    };
+    let listed = farm.answer(admin, list);
+    assert!(matches!(&listed, Ok(Answer::Copied(_, Data::Extents(all, _))) if all.len() <= 3), "{listed:?}");
+    (1..3).for_each(|server| farm.world.stop(server, Stop::Crash));
+    farm.assert_readable(&[file], 100 * CALL);
 }

@@ -72,6 +72,9 @@ fn fragments(rng: &mut Rng, stripes: &Range<u64>) -> Bytes {
 
 pub(crate) fn change(rng: &mut Rng) -> Change<FRAGMENT> {
     let mut change = Change { metadata: metadata(rng), ..Change::default() };
+    // Neighbours often get the same version, so their rows are joined.
+    change.sequel =
+        (change.metadata.low_water_mark % 2 == 0).then_some(Extent { stripes: 5..45, version: 1 });
     for _ in 0..rng.u8(..4) {
         let stripes = stripes(rng);
         match rng.u8(..16) {

@@ -1,11 +1,13 @@
-//! `sixfold drive`: adding and draining a server's drives, on that server's machine and while it runs.
+//! `sixfold drive`: adding and draining a server's drives, on that server's machine.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, lchown};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::{env, fs, process};
 
 use anyhow::{Context, Result, bail, ensure};
-use sixfold_store::{FolderBay, Identity};
+use rustix::process::geteuid;
+use sixfold_store::{FolderBay, FolderDisk, Identity};
 
 use crate::advice::program;
 use crate::process::say;
@@ -21,6 +23,15 @@ pub(crate) enum Command {
         /// Where the drive is mounted: a folder in the one that the server's --drives names.
         #[arg(value_name = "FOLDER", required = true)]
         drives: Vec<PathBuf>,
+    },
+    /// Make a drive of a stopped server's data folder. Its large part stays in place, and the rest moves to a new data folder.
+    Convert {
+        /// The new data folder, which must be empty. Put it on flash.
+        #[arg(long, value_name = "FOLDER")]
+        data: PathBuf,
+        /// The old data folder, now mounted in the folder that the server's --drives will name.
+        #[arg(value_name = "FOLDER")]
+        old: PathBuf,
     },
     /// Have the server move all that a drive holds to its other drives.
     Drain {
@@ -44,6 +55,17 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 say(format_args!("{} is now a drive of {owner}.", drive.display()));
             }
         }
+        Command::Convert { data, old } => {
+            become_owner_of(&old, &data)?;
+            let owner = sixfold_store::convert_to_drive(&old, &data)?;
+            let drives = old.canonicalize()?.with_file_name("");
+            say(format_args!(
+                "{} is now a drive of {owner}. Start the server with --data {} --drives {}",
+                old.display(),
+                data.display(),
+                drives.display()
+            ));
+        }
         Command::Drain { cancel, drive } => {
             trust::check_file(&drive)?;
             let label =
@@ -61,6 +83,19 @@ pub(crate) fn run(command: Command) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Has root give `new` to the server's user, and start again as that user, who must own all that is made.
+fn become_owner_of(old: &Path, new: &Path) -> Result<()> {
+    let facts = old.metadata().with_context(|| format!("cannot find {}", old.display()))?;
+    trust::close_new_file_system(new, FolderDisk::is_expected)?;
+    if geteuid().is_root() && facts.uid() != 0 {
+        ensure!(new.metadata()?.uid() == facts.uid() || is_empty(new)?, "{} is not empty", new.display());
+        lchown(new, Some(facts.uid()), Some(facts.gid()))?;
+        let mut again = process::Command::new(env::current_exe()?);
+        return Err(again.args(env::args_os().skip(1)).uid(facts.uid()).gid(facts.gid()).exec().into());
+    }
+    trust::check_own_folder(old).and_then(|()| trust::check_own_folder(new))
 }
 
 pub(crate) fn add(bay: &Path, owner: Identity, user: Option<u32>) -> Result<()> {

@@ -18,7 +18,6 @@ use sixfold_protocol::{InodeId, unless_planted};
 
 use crate::Options;
 use crate::disk::{BLOCK, Batch, FileName};
-use crate::drives::is_on_flash;
 use crate::drives::mover::{Keys, Moved};
 use crate::error::Result;
 use crate::extent_store::Pack;
@@ -426,7 +425,8 @@ impl Writes<'_> {
         }
         for (block, bytes) in partly {
             // Only flash is repacked.
-            let stranded_bytes = if is_on_flash(block * BLOCK) { &mut *stranded_bytes } else { &mut 0 };
+            let stranded_bytes =
+                if self.storage.routes().is_on_flash(block * BLOCK) { &mut *stranded_bytes } else { &mut 0 };
             *stranded_bytes += bytes;
             let bytes = bytes + self.storage.get::<u64>(&row::dead(block))?.unwrap_or(0);
             self.set::<u64>(row::dead(block), (bytes != BLOCK).then_some(&bytes));

@@ -1,6 +1,7 @@
 //! What a store needs from a disk: a few flat files, and one ordered index.
 
 mod bay;
+mod conversion;
 mod edit_log;
 mod folder;
 mod folder_bay;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use sixfold_protocol::message::Space;
 
 pub use self::bay::{AWAY, Bay, Bays, DriveId, Found, Label};
+pub use self::conversion::convert_to_drive;
 pub use self::folder::FolderDisk;
 pub use self::folder_bay::FolderBay;
 use crate::error::Result;

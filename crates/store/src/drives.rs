@@ -50,10 +50,6 @@ const RESERVE_SHARE: u64 = 64;
 const UNEVEN: u64 = 250;
 const NEARLY_EVEN: u64 = 60;
 
-pub(crate) fn is_on_flash(address: u64) -> bool {
-    address < FIRST_SEGMENT * SEGMENT
-}
-
 pub(crate) struct Drives {
     storage: Arc<Storage>,
     owner: Identity,
@@ -590,10 +586,17 @@ impl Drives {
         segments: Vec<u64>,
         reads: &ReadGuard,
     ) {
-        let blocks = Vec::from_iter(freed.extract_if(.., |blocks| !is_on_flash(blocks.start)));
-        if !self.is_unused() {
-            self.dying.push_back(Dying { reads: Arc::downgrade(reads), blocks, segments });
+        if self.is_unused() {
+            return;
         }
+        // A drive that was a data folder has its segments among those of the flash.
+        let in_segments = freed.drain(..).flat_map(numbered_segments);
+        *freed = in_segments
+            .map(|(number, offsets)| number * SEGMENT + offsets.start..number * SEGMENT + offsets.end)
+            .collect();
+        let blocks =
+            Vec::from_iter(freed.extract_if(.., |blocks| !self.storage.routes().is_on_flash(blocks.start)));
+        self.dying.push_back(Dying { reads: Arc::downgrade(reads), blocks, segments });
     }
 
     fn bury(&mut self) {

@@ -55,7 +55,7 @@ pub use annals::Annals;
 pub use debts::DebtBook;
 pub use disk::{
     AWAY, BLOCK, Batch, Bay, Bays, Blocks, Cache, Disk, DriveId, FileName, FolderBay, FolderDisk, Found,
-    Index, Label, OtherStores, Scan,
+    Index, Label, OtherStores, Scan, convert_to_drive,
 };
 pub use drives::Standing;
 pub use error::StoreError;

@@ -20,7 +20,6 @@ use sixfold_protocol::runs::Fragments;
 use sixfold_protocol::{FRAGMENT, InodeId, Instant};
 
 use crate::disk::{BLOCK, Cache};
-use crate::drives::is_on_flash;
 use crate::error::Result;
 use crate::format::{self, row};
 use crate::reclaim::ReadGuard;
@@ -232,8 +231,8 @@ impl Step {
                 }
                 // However few its fragments, a span costs a read of its own, unless it goes on with a piece.
                 if let Some(Range { start, end }) = span.addresses() {
-                    let goes_on =
-                        last_end.replace((inode, end)) == Some((inode, start)) && !is_on_flash(start);
+                    let goes_on = last_end.replace((inode, end)) == Some((inode, start))
+                        && !storage.routes().is_on_flash(start);
                     bytes += if goes_on { end - start } else { read_bytes_min.max(end - start) };
                 }
                 spans.push((inode, span));
@@ -272,10 +271,9 @@ struct Regions(BTreeMap<u64, u64>);
 impl Regions {
     /// Whether a span is no larger than a region, and has an end in one that should be emptied.
     fn is_fragmented(&mut self, storage: &Storage, span: &Span) -> Result<bool> {
-        let Some(stored) = span
-            .addresses()
-            .filter(|stored| is_on_flash(stored.start) && stored.end - stored.start <= REGION_BLOCKS * BLOCK)
-        else {
+        let Some(stored) = span.addresses().filter(|stored| {
+            storage.routes().is_on_flash(stored.start) && stored.end - stored.start <= REGION_BLOCKS * BLOCK
+        }) else {
             return Ok(false);
         };
         Ok(self.stranded(storage, stored.start)?.max(self.stranded(storage, stored.end - 1)?)
@@ -296,9 +294,9 @@ impl Regions {
 
 /// Whether a span is small, and lies in a block of which much is dead.
 fn pins_dead_block(storage: &Storage, span: &Span) -> Result<bool> {
-    let Some(stored) =
-        span.addresses().filter(|stored| is_on_flash(stored.start) && stored.end - stored.start <= 2 * BLOCK)
-    else {
+    let Some(stored) = span.addresses().filter(|stored| {
+        storage.routes().is_on_flash(stored.start) && stored.end - stored.start <= 2 * BLOCK
+    }) else {
         return Ok(false);
     };
     let dead = |address: u64| storage.get::<u64>(&row::dead(address / BLOCK));

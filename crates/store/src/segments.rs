@@ -85,7 +85,7 @@ impl SegmentChanges {
 }
 
 impl SegmentRow {
-    fn to_write(self) -> (Vec<u8>, Option<Bytes>) {
+    pub(crate) fn to_write(self) -> (Vec<u8>, Option<Bytes>) {
         (row::segment(self.number), (self.live_bytes > 0).then(|| format::SegmentRow::to_bytes(&self)))
     }
 

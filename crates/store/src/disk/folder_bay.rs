@@ -54,8 +54,7 @@ impl FolderBay {
 
     /// Makes a new drive of a folder, for a server that runs as this `user`, or else as the caller.
     pub fn format(bay: &Path, owner: Identity, user: Option<u32>) -> io::Result<()> {
-        let id = DriveId(getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?);
-        let folder = folder_of(bay, Label { owner, id });
+        let folder = folder_of(bay, new_label(owner)?);
         DirBuilder::new()
             .mode(PRIVATE)
             .create(&folder)
@@ -191,7 +190,11 @@ fn to_write() -> OpenOptions {
     File::options().write(true).custom_flags(OFlags::NOFOLLOW.bits() as i32).clone()
 }
 
-fn folder_of(bay: &Path, Label { owner, id }: Label) -> PathBuf {
+pub(super) fn new_label(owner: Identity) -> io::Result<Label> {
+    Ok(Label { owner, id: DriveId(getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?) })
+}
+
+pub(super) fn folder_of(bay: &Path, Label { owner, id }: Label) -> PathBuf {
     bay.join(format!("{PREFIX}{}.{}.{id}", owner.volume, owner.server))
 }
 

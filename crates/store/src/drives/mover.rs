@@ -235,7 +235,7 @@ impl Search {
                 }
                 // A row shares the memory of its whole block of the index.
                 let row = || (Bytes::copy_from_slice(&key), span.clone());
-                match storage.routes().drive_of(stored.start / SEGMENT) {
+                match storage.routes().drive_with(stored.clone()) {
                     None if stored.start < self.rested_below => {
                         run_stripes += span.count();
                         run.push(row());

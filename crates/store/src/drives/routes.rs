@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 
+use super::FIRST_SEGMENT;
 use crate::disk::{AWAY, Bay, Blocks, Cache, DriveId, Label};
-use crate::extent_store::SEGMENT;
+use crate::extent_store::{SEGMENT, numbered_segments};
 use crate::span::Span;
 
 /// A segment is listed from before its first write until no read can want it any more.
@@ -30,6 +31,15 @@ pub(super) enum Way {
 impl Routes {
     pub(crate) fn drive_of(&self, segment: u64) -> Option<DriveId> {
         self.segments.read().get(&segment).copied()
+    }
+
+    pub(crate) fn is_on_flash(&self, address: u64) -> bool {
+        address / SEGMENT < FIRST_SEGMENT && self.drive_of(address / SEGMENT).is_none()
+    }
+
+    /// The drive that has any of these addresses. In one that was a data folder, they may lie in two segments.
+    pub(super) fn drive_with(&self, addresses: Range<u64>) -> Option<DriveId> {
+        numbered_segments(addresses).find_map(|(segment, _)| self.drive_of(segment))
     }
 
     /// A drive that has been given up reads as zeros, so that what was wanted of it is reported, and is rebuilt first.
@@ -60,8 +70,8 @@ impl Routes {
 
     /// Whether a span's fragments lie in a lost segment.
     pub(crate) fn is_owed(&self, span: &Span) -> bool {
-        let segment = span.addresses().map(|stored| stored.start / SEGMENT);
-        segment.is_some_and(|segment| self.lost.read().values().any(|lost| lost.contains(&segment)))
+        let mut segments = span.addresses().into_iter().flat_map(numbered_segments);
+        segments.any(|(segment, _)| self.lost.read().values().any(|lost| lost.contains(&segment)))
     }
 
     pub(crate) fn has_lost(&self) -> bool {

@@ -9,7 +9,9 @@ use sixfold_protocol::entry::{Change, Extent, FragmentRange};
 use sixfold_protocol::id::Era;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::{FRAGMENT, InodeId, Instant, STRIPE, ServerId};
-use sixfold_store::{At, FolderBay, FolderDisk, Identity, Options, Patch, Standing, Store, WalRecord};
+use sixfold_store::{
+    At, FolderBay, FolderDisk, Identity, Options, Patch, Standing, Store, WalRecord, convert_to_drive,
+};
 
 use crate::support::*;
 
@@ -445,4 +447,49 @@ fn the_scrub_gets_through_the_drives_in_time_however_small_the_writes_were() {
         run_jobs(&mut store);
     }
     assert_eq!(store.stats().damaged_fragments, STRIPES);
+}
+
+/// The file lies across two segments, and the second has a prepared entry too.
+#[test]
+fn a_data_folder_becomes_a_drive_that_can_be_freed_and_drained_while_no_vote_rests_on_it() {
+    const LONG: u64 = 270_000;
+    let (top, mut now) = (tempfile::tempdir().unwrap(), Instant(0));
+    let [data, rack, old, new] = ["data", "rack", "rack/old", "rack/new"].map(|name| top.path().join(name));
+    let mut store = open_with(FolderDisk::open(&old).unwrap(), OPTIONS());
+    write_file(&mut store, OTHER, 0..STRIPES);
+    for first in (0..LONG).step_by(10_000) {
+        write_file(&mut store, FILE, first..first + 10_000);
+        run_jobs(&mut store);
+    }
+    sync(&mut store, OTHER, WalRecord::Accept(write(2, 0..64)));
+    drop(store);
+    [&data, &new].into_iter().for_each(|folder| std::fs::create_dir(folder).unwrap());
+    assert_eq!(convert_to_drive(&old, &data).unwrap(), IDENTITY);
+    assert!(convert_to_drive(&old, &data).is_err() && FolderDisk::identify(&old).is_err());
+
+    let open = |rack| {
+        open_with(
+            FolderDisk::open(&data).unwrap().with_drives(rack),
+            Options { piece_bytes: 8 << 20, ..OPTIONS() },
+        )
+    };
+    let mut store = open(None);
+    assert_eq!((store.superblock().loss, store.replica(OTHER).unwrap().prepared.len()), (None, 1));
+    drop(store);
+    let mut store = open(Some(&rack));
+    store.set_standing(Standing::Intact);
+    let held = store.drives().last().unwrap().held_bytes;
+    sync(&mut store, OTHER, delete(2));
+    pass(&mut store, &mut now, 10);
+    assert!(held > 250 << 20 && store.drives().last().unwrap().held_bytes < held);
+
+    FolderBay::format(&new, IDENTITY, None).unwrap();
+    FolderBay::set_draining(&old, FolderBay::label(&old).unwrap().unwrap(), true).unwrap();
+    pass(&mut store, &mut now, 120);
+    std::fs::remove_dir_all(&old).unwrap();
+    for first in (0..LONG).step_by(10_000) {
+        assert!(
+            joined(&read(&mut store, FILE, first..first + 10_000)) == fragments(first..first + 10_000, 0)
+        );
+    }
 }

@@ -157,3 +157,33 @@ fn a_backup_opens_with_its_drives_and_leaves_them_as_they_are() {
     sixfold("backup close --dir {}", &[&opened]).succeeded();
     assert!(read.unwrap() == noise(1, FILE_BYTES) && listing() == before);
 }
+
+/// It runs the guide's commands, with folders for its mounts.
+#[test]
+fn the_guide_makes_a_drive_of_a_data_folder_adds_two_and_drains_the_first() {
+    let cluster = cluster_for_load("");
+    fs::write(cluster.path(0, "1"), noise(1, FILE_BYTES)).unwrap();
+    let (load, guide) = (Load::start(&cluster), include_str!("../../../../../docs/drives.md"));
+    let follow = |verb: &str| {
+        let start = format!("sixfold drive {verb} ");
+        let line = guide.lines().find(|line| line.starts_with(&start)).unwrap();
+        let (data, rack) = (cluster.data(0), bay(&cluster, 0, 0).with_file_name(""));
+        let line = line
+            .replace("/var/lib/sixfold", data.to_str().unwrap())
+            .replace("/srv/sixfold/", rack.to_str().unwrap());
+        sixfold(&line["sixfold ".len()..], &[]).succeeded();
+    };
+    cluster.kill([Node::Server(0)]);
+    (0..2).for_each(|number| fs::create_dir_all(bay(&cluster, 0, number)).unwrap());
+    let old = bay(&cluster, 0, 0).with_file_name("old");
+    fs::rename(cluster.data(0), &old).and_then(|()| fs::create_dir(cluster.data(0))).unwrap();
+    follow("convert");
+    follow("add");
+    revive(&cluster);
+    await_status(&cluster, "drive old of server 0: holds");
+    follow("drain");
+    await_status(&cluster, "drive old of server 0: drained");
+    fs::remove_dir_all(old).unwrap();
+    check_server_0(&cluster, load, &[1]);
+    assert!(!cluster.log(Node::Server(0)).contains("rebuil"));
+}

@@ -81,6 +81,8 @@ pub(crate) struct Mark {
     pub used_numbers: Option<Vec<Range<u64>>>,
     /// The tombstones that have [no rows](crate::tombstones) of their own.
     pub young_tombstones: Vec<InodeRow>,
+    /// The buckets that a [rescue](crate::rescue) has left out since. Replay leaves them out too.
+    pub lost_buckets: Vec<u16>,
 }
 
 /// Stripes of an inode that have been deleted.

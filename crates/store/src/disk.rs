@@ -105,6 +105,14 @@ pub trait Disk: Send + Sync + 'static {
     fn peek_row(&self, key: &[u8]) -> Result<Option<Bytes>> {
         self.open_index()?.get(key)
     }
+    /// Makes an empty index beside the first, if the disk can have two.
+    fn open_new_index(&self) -> Result<Option<Box<dyn Index>>> {
+        Ok(None)
+    }
+    /// Puts that in the first one's place in one step. Both must be closed. The first is kept until the next time.
+    fn take_new_index(&self) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Moves all files and the closed index out of the way in one step, beside any that were set aside before.
     fn set_aside(&self) -> io::Result<()>;
     /// The stores that lie beside this one. Only an operator removes them.

@@ -52,7 +52,7 @@ pub enum StoreError {
     #[error("the data folder needs level {0}, and this release ends before it; install a newer one")]
     Level(Level),
     /// Bytes of the index or the identity that were synced have been read, and are wrong or missing. Drop the store and
-    /// open it again: it will then set its files aside and start empty, to be filled from the other servers.
+    /// open it again: it will then keep what it can, or set its files aside, and be filled from the other servers.
     ///
     /// No other error discards anything. Rot strikes one server, but a limit or a bug strikes all six at once.
     #[error("the store is damaged: {0}")]

@@ -35,6 +35,7 @@ mod reclaim;
 mod record;
 mod recover;
 mod replicas;
+mod rescue;
 mod run_ends;
 mod schedule;
 mod scrub;

@@ -1,7 +1,7 @@
 //! Opening a store: read the index, then replay the WAL over it.
 //!
-//! Damage never keeps a store from opening. A damaged WAL ends where the damage is, and a damaged index means
-//! starting empty. Either way the superblock then says that the store has lost data, so it does not vote on what it
+//! Damage never keeps a store from opening. A damaged WAL ends where the damage is, and a damaged index is
+//! [rescued](crate::rescue) in part, or else the store starts empty. Either way the superblock then says that the store has lost data, so it does not vote on what it
 //! has forgotten. Damage means bytes that were read and found wrong. A read or a write that fails only ends the attempt.
 //!
 //! An empty disk is formatted only on request, since it is just as likely to be a mount point with nothing mounted.
@@ -14,6 +14,7 @@ use rangemap::RangeSet;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::generation::{Loss, Superblock};
 use sixfold_protocol::level::Level;
+use sixfold_protocol::query::bucket_of;
 
 use crate::checkpoint::Mark;
 use crate::disk::{Disk, FileName};
@@ -25,6 +26,7 @@ use crate::memtable::Memtables;
 use crate::migrate::unsealed_wal;
 use crate::record::LoggedRecord;
 use crate::replicas::Replicas;
+use crate::rescue::rescue;
 use crate::span::Span;
 use crate::storage::Storage;
 use crate::superblock::SuperblockFile;
@@ -57,7 +59,7 @@ pub(crate) struct Recovered {
     pub mark: Mark,
 }
 
-/// Recovers a store and hands it to `resume`. If either finds the index damaged, starts again with an empty store.
+/// Recovers a store and hands it to `resume`. If either finds the index damaged, starts again with what is left.
 pub(crate) fn recover<T>(
     disk: Arc<dyn Disk>,
     identity: Identity,
@@ -66,7 +68,18 @@ pub(crate) fn recover<T>(
     resume: impl Fn(Recovered) -> Result<T>,
 ) -> Result<T> {
     let open = |blank| resume(Recovered::read(disk.clone(), identity, options, blank)?);
-    match open(format.map(|format| with_loss((format == Format::Replacement).then_some(Loss::Empty)))) {
+    let opened =
+        match open(format.map(|format| with_loss((format == Format::Replacement).then_some(Loss::Empty)))) {
+            // To set the store aside takes no room.
+            Err(StoreError::Damaged(why)) if disk.files()?.contains(&FileName::Damaged) => {
+                match rescue(&disk, identity) {
+                    Err(error) if error.is_full() => Err(StoreError::Damaged(why)),
+                    rescued => rescued.and_then(|()| open(None)),
+                }
+            }
+            opened => opened,
+        };
+    match opened {
         // The last process has ended between the two steps below.
         Err(StoreError::Unformatted) if !disk.other_stores()?.damaged.is_empty() => {
             open(Some(with_loss(Some(Loss::Damaged))))
@@ -184,6 +197,7 @@ impl Recovered {
             let LoggedRecord { serial, inode, record, bulk } = logged;
             if serial > self.mark.serial
                 && let Some(record) = self.ledger.apply(record)
+                && !self.mark.lost_buckets.contains(&bucket_of(inode))
             {
                 placed.extend(bulk.iter().filter_map(Span::addresses));
                 self.replicas.update(inode, |state| state.apply(inode, record, bulk, &mut self.memtables))?;

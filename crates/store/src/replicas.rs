@@ -113,6 +113,14 @@ impl Counts {
     }
 }
 
+/// Adds an inode to the sums that a mark keeps.
+pub(crate) fn count_in(mark: &mut Mark, row: InodeRow) -> Result<()> {
+    let inode = row.inode;
+    let state = state_in(row, inode)?;
+    mark.counts.replace(Counts::default(), Counts::of(inode, &state));
+    Ok(())
+}
+
 /// The XOR of the digests of a bucket's inodes that come before `next`.
 #[derive(Default)]
 struct Audit {

@@ -860,6 +860,7 @@ impl Store {
             wal_secret: Some(self.wal.secret()),
             carried_holes: Vec::new(),
             young_tombstones: Vec::new(),
+            lost_buckets: Vec::new(),
             carried_inodes: Vec::new(),
             format: crate::FORMAT,
         };

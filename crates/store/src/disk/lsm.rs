@@ -18,7 +18,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -75,6 +75,8 @@ pub(super) struct LsmIndex {
     /// Keeps an older measurement from replacing a newer one.
     measuring: Mutex<()>,
     reads: Mutex<Reads>,
+    /// The first damage that has been found in its files.
+    damage: OnceLock<String>,
 }
 
 impl LsmIndex {
@@ -130,6 +132,7 @@ impl LsmIndex {
             purge_bytes,
             measuring,
             reads,
+            damage: OnceLock::new(),
         })
     }
 
@@ -355,7 +358,7 @@ impl LsmIndex {
     }
 
     /// Explains a failed read or compaction, by checking each file against the checksum that it was written with. That
-    /// reads the whole index, but only a full disk lets the store go on after an error.
+    /// reads the whole index, so damage is looked for only until some has been found.
     fn diagnose(&self, error: lsm_tree::Error) -> StoreError {
         let failure = failure(error);
         if failure.is_full() {
@@ -365,7 +368,9 @@ impl LsmIndex {
             IntegrityError::IoError { error, .. } => error.kind() == ErrorKind::NotFound,
             other => matches!(other, IntegrityError::SstFileCorrupted { .. }),
         };
-        let damage = verify_integrity(&self.tree).errors.into_iter().find(is_damage);
+        let find = || Some(verify_integrity(&self.tree).errors.into_iter().find(is_damage)?.to_string());
+        let damage =
+            self.damage.get().cloned().or_else(find).map(|finding| self.damage.get_or_init(|| finding));
         damage.map_or(failure, |finding| StoreError::Damaged(format!("in the index, {finding}")))
     }
 }

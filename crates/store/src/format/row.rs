@@ -3,12 +3,14 @@
 //! Inodes, items, spans and tombstones sort by [bucket](bucket_of) and then by inode. So a bucket is one range of each
 //! of those kinds, and so is a group, whose buckets are consecutive. The short lists of inodes sort by inode alone.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::ledger::Lane;
-use sixfold_protocol::query::bucket_of;
+use sixfold_protocol::query::{BUCKETS, bucket_of};
 use sixfold_protocol::{BootId, InodeId, SetId};
 
 /// A key's first byte. Each comment gives the rest of the key, then the value. The numbers are on disk.
@@ -139,7 +141,7 @@ pub(crate) fn tombstone(inode: InodeId) -> Vec<u8> {
 }
 
 pub(crate) fn bucket(bucket: u16) -> Range<Vec<u8>> {
-    key(Kind::Inode, &bucket.to_be_bytes())..key(Kind::Inode, &(bucket + 1).to_be_bytes())
+    in_one_bucket(Kind::Inode, bucket)
 }
 
 pub(crate) fn item(inode: InodeId, item: &Key) -> Vec<u8> {
@@ -202,6 +204,41 @@ pub(crate) fn kept_version(until: Era, inode: InodeId) -> Vec<u8> {
 
 pub(crate) fn eras() -> Vec<u8> {
     key(Kind::Eras, &[])
+}
+
+/// The kinds whose keys go on with a bucket, in order.
+const BY_BUCKET: [Kind; 6] =
+    [Kind::Inode, Kind::Item, Kind::Span, Kind::Tombstone, Kind::KeptItem, Kind::KeptSpan];
+
+fn in_one_bucket(kind: Kind, bucket: u16) -> Range<Vec<u8>> {
+    key(kind, &bucket.to_be_bytes())..key(kind, &(bucket + 1).to_be_bytes())
+}
+
+/// Each bucket's range of each of those kinds.
+pub(crate) fn buckets() -> impl Iterator<Item = (u16, Range<Vec<u8>>)> {
+    BY_BUCKET
+        .into_iter()
+        .flat_map(|kind| (0..BUCKETS as u16).map(move |bucket| (bucket, in_one_bucket(kind, bucket))))
+}
+
+/// All keys but those ranges of some buckets.
+pub(crate) fn outside(buckets: &BTreeSet<u16>) -> Vec<Range<Vec<u8>>> {
+    let ranges =
+        BY_BUCKET.into_iter().flat_map(|kind| buckets.iter().map(move |bucket| in_one_bucket(kind, *bucket)));
+    RangeSet::from_iter(ranges).gaps(&(Vec::new()..vec![u8::MAX])).collect()
+}
+
+/// The bucket that a row of any other kind belongs to, if it belongs to one.
+pub(crate) fn bucket_in(key: &[u8]) -> Option<u16> {
+    let ends_in_inode =
+        [Kind::Unsettled, Kind::Bulk, Kind::Quarantined, Kind::LockKeys, Kind::Aside, Kind::KeptVersion];
+    match key[0] {
+        kind if kind == Kind::Digest as u8 => Some(u16::from_be_bytes(*key.last_chunk()?)),
+        kind if ends_in_inode.iter().any(|it| *it as u8 == kind) => {
+            Some(bucket_of(InodeId(u64::from_be_bytes(*key.last_chunk()?))))
+        }
+        _ => None,
+    }
 }
 
 /// The least key above this one.

@@ -214,6 +214,7 @@ fn list_rows(listing: &mut Listing) {
         ..Mark::default()
     };
     listing.value::<format::Mark>("mark", &mark);
+    listing.value::<format::Mark>("mark of a rescue", &Mark { lost_buckets: vec![7], ..Mark::default() });
     listing.value::<format::Mark>("mark with drives", &Mark { next_drive_segment: 1, ..Mark::default() });
     let used_numbers = Some(vec![1..2, 3..4]);
     listing.value::<format::Mark>("mark with numbers", &Mark { used_numbers, ..Mark::default() });

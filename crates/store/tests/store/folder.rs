@@ -10,6 +10,7 @@ use sixfold_disk::{LoopDisk, MemoryDisk};
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
 use sixfold_protocol::generation::Loss;
 use sixfold_protocol::item::Key;
+use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::{InodeId, Instant, ServerId, Version, VolumeId};
 use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError, WalRecord};
 use tempfile::{TempDir, tempdir};
@@ -297,6 +298,56 @@ fn damage_found_while_running_is_remembered_for_the_next_start() {
     drop(store);
     let mut store = open(&folder);
     assert!(inodes().all(|inode| committed(&mut store, inode) == Version::ZERO));
+}
+
+#[test]
+fn a_rotten_block_of_the_index_costs_under_a_hundredth_of_the_inodes_and_leaves_the_rest_whole() {
+    const COUNT: u64 = 20_000;
+    let inodes = || (1..=COUNT).map(|number| InodeId(number << 24 | (number % 64 * 256) << 1));
+    let open = |folder: &TempDir| {
+        open_with(
+            FolderDisk::open(folder).unwrap(),
+            Options { changed_inodes: 1 << 20, ..Options::default() },
+        )
+    };
+    for eighth in [2, 4, 6] {
+        let (folder, mut now) = (tempdir().unwrap(), Instant(0));
+        let mut store = open(&folder);
+        inodes().for_each(|inode| store.log(inode, WalRecord::Learn(write(1, 0..1))).unwrap());
+        rest(&mut store, &mut now);
+        inodes().for_each(|inode| store.log(inode, WalRecord::Accept(write(2, 1..2))).unwrap());
+        run_jobs(&mut store);
+        drop(store);
+        let tables =
+            contents(&folder).into_iter().filter(|(path, _)| path.to_string_lossy().contains("/tables/"));
+        let (path, mut bytes) = tables.max_by_key(|(_, bytes)| bytes.len()).unwrap();
+        let place = bytes.len() / 8 * eighth;
+        bytes[place] ^= 1;
+        fs::write(path, bytes).unwrap();
+
+        let mut store = open(&folder);
+        assert_eq!((store.superblock().loss, store.other_stores().damaged.len()), (Some(Loss::Damaged), 0));
+        let (lost, whole): (Vec<_>, Vec<_>) =
+            inodes().partition(|inode| committed(&mut store, *inode) == Version::ZERO);
+        assert!((1..COUNT / 100).contains(&(lost.len() as u64)), "{} are lost", lost.len());
+        assert_eq!(store.stats().held.files, whole.len() as u64);
+        for inode in lost {
+            assert_eq!(store.replica(inode).unwrap().replica_state, Default::default());
+            assert!(
+                read(&mut store, inode, 0..2).extents.is_empty()
+                    && store.digests()[usize::from(bucket_of(inode))] == 0
+            );
+        }
+        for inode in whole {
+            store.log(inode, WalRecord::Committed(version(2))).unwrap();
+            assert!(
+                joined(&read(&mut store, inode, 0..2)) == [fragments(0..1, 1), fragments(1..2, 2)].concat()
+            );
+            store.log(inode, delete(3)).unwrap();
+        }
+        rest(&mut store, &mut now);
+        assert_eq!(store.stored_bytes(), 0);
+    }
 }
 
 #[test]

@@ -16,18 +16,19 @@ type Fragment = [u8; FRAGMENT];
 pub fn encode(stripes: &Stripes, index: usize) -> Fragments {
     let encode_run = |run: &[u8]| {
         let mut fragments = Vec::with_capacity(run.len() / DATA_FRAGMENTS);
-        for stripe in run.chunks_exact(STRIPE) {
-            match (index, stripe.as_chunks::<FRAGMENT>().0) {
-                (SUM, [a, b, c, d]) => fragments.extend((0..FRAGMENT).map(|i| add(a[i], b[i], c[i], d[i]))),
-                (WEIGHTED, [a, b, c, d]) => {
-                    fragments.extend((0..FRAGMENT).map(|i| weigh(a[i], b[i], c[i], d[i])))
-                }
-                (_, data) => fragments.extend_from_slice(&data[index]),
-            }
-        }
+        run.chunks_exact(STRIPE).for_each(|stripe| encode_one(stripe, index, &mut fragments));
         fragments.into()
     };
     stripes.iter().map(|(first, run)| (first, encode_run(run))).collect()
+}
+
+/// Appends to `out` the fragment `index` of one stripe.
+pub fn encode_one(stripe: &[u8], index: usize, out: &mut Vec<u8>) {
+    match (index, stripe.as_chunks::<FRAGMENT>().0) {
+        (SUM, [a, b, c, d]) => out.extend((0..FRAGMENT).map(|i| add(a[i], b[i], c[i], d[i]))),
+        (WEIGHTED, [a, b, c, d]) => out.extend((0..FRAGMENT).map(|i| weigh(a[i], b[i], c[i], d[i]))),
+        (_, data) => out.extend_from_slice(&data[index]),
+    }
 }
 
 /// Appends to `out` the stripe that has these fragments. Returns false if fewer than four are given.

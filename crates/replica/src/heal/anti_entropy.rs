@@ -37,6 +37,8 @@ const REST_MIN: Duration = Duration::from_millis(500);
 /// How long a pass waits for prepared entries to be committed or dropped. That outlasts a dead holder.
 const SETTLE_WITHIN: Duration = Duration::from_secs(10);
 const BATCH_MIN: usize = 16;
+/// What an obstacle is about, if it is about no one inode.
+const THE_LIST: &str = "the list of inodes";
 
 /// By peer, the buckets in which it differs from this server.
 type Differing = BTreeMap<ServerId, BTreeSet<u16>>;
@@ -117,8 +119,7 @@ impl Healer {
         if result.is_ok() {
             local.review_holding();
         }
-        let subject =
-            local.backlog().failed_on.take().map_or("the list of inodes".into(), |it| format!("inode {it}"));
+        let subject = local.backlog().failed_on.take().map_or(THE_LIST.into(), |it| format!("inode {it}"));
         local.backlog().obstacle = result.as_ref().err().map(|reason| format!("{subject}: {reason}"));
         if matches!(result, Err(RetryReason::TooFewSources)) {
             local.backlog().forget_passes();
@@ -206,6 +207,8 @@ impl Healer {
         while let Some(scope) = cursor.scope() {
             let may_dispute = !self.local().peering().is_set_salvaging();
             let (mut ours, theirs) = self.pages(scope, differing, occasion).await?;
+            // The first pass after a start fails for lack of peers, and the next may last for hours.
+            self.local().backlog().obstacle.take_if(|obstacle| obstacle.starts_with(THE_LIST));
             let (peers, mut theirs): (Vec<_>, Vec<_>) = theirs.into_iter().unzip();
             cursor.advance(theirs.iter_mut().chain([&mut ours]));
             // Peers that have just started list their inodes before they vote, so this comes before their first reader.

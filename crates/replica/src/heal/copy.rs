@@ -12,7 +12,7 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Data, Want};
 use sixfold_protocol::query::{Answer, Query, Wanted};
 use sixfold_protocol::relay::{Finding, Subject};
-use sixfold_protocol::runs::Stripes;
+use sixfold_protocol::runs::Fragments;
 use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
 use sixfold_protocol::{
     DATA_FRAGMENTS, FRAGMENT, InodeId, SET_SIZE, ServerId, Version, code, unless_planted,
@@ -23,7 +23,7 @@ use super::history::Route;
 use super::{Healer, Result, RetryReason};
 use crate::node::Local;
 
-/// Stripes rebuilt in one step, which is short enough not to hold the server's clients up.
+/// Stripes rebuilt in one step at the least pace, which is short enough not to hold the server's clients up.
 const STEP: u64 = 128;
 /// A step of so many stripes is decoded by a job, while the server goes on.
 const JOB_STRIPES_MIN: u64 = 32;
@@ -201,7 +201,7 @@ impl<'a> Copier<'a> {
         let ours = self.own_versions(stripes).await?;
         let wanted = ours.iter().map(|(stripes, _)| stripes.clone()).collect();
         let mut is_whole = true;
-        for step in steps(&wanted) {
+        for step in steps(&wanted, self.healer) {
             if !self.has_room_to_follow(step.clone().count()) {
                 return Err(RetryReason::Full);
             }
@@ -237,7 +237,7 @@ impl<'a> Copier<'a> {
         let (Self { healer, inode, target, .. }, mut is_whole) = (&self, true);
         let (healer, inode, at) = (*healer, *inode, At::Frozen(*target));
         self.awaits = Awaits::AllPeers;
-        for step in steps(&RangeSet::from_iter([stripes])) {
+        for step in steps(&RangeSet::from_iter([stripes]), healer) {
             let Some(read) = healer.with_local(|local| local.fragments(inode, at, step.clone()))? else {
                 break;
             };
@@ -297,7 +297,7 @@ impl<'a> Copier<'a> {
             self.leave_out(&mut differing).await?;
         }
         let wanted = differing.into_iter().map(|(stripes, _)| stripes).collect();
-        for step in steps(&wanted) {
+        for step in steps(&wanted, self.healer) {
             self.follow_writers()?;
             let patch = self.rebuild(step, &wanted).await?;
             self.apply(patch, is_thin || self.is_salvage).await?;
@@ -490,17 +490,21 @@ fn recode(
     has_heard_all: bool,
     index: usize,
 ) -> Result<Patch> {
-    let (mut whole, mut patch, mut versions) = (Stripes::default(), Patch::default(), RangeMap::new());
-    let mut run = Vec::new();
-    let mut run_start = stripes.start;
+    let (mut fragments, mut patch, mut versions) = (Fragments::default(), Patch::default(), RangeMap::new());
+    let (mut run, mut run_start) = (Vec::with_capacity(stripes.clone().count() * FRAGMENT), stripes.start);
+    let (mut seen, mut decoded) = (Vec::new(), Vec::new());
     for stripe in stripes.clone() {
-        let seen: Vec<Option<u64>> =
-            fragment_ranges.iter().flatten().map(|fragment_range| fragment_range.version(stripe)).collect();
+        decoded.clear();
+        seen.clear();
+        seen.extend(fragment_ranges.iter().flatten().map(|fragment_range| fragment_range.version(stripe)));
         let votes = |version: Option<u64>| seen.iter().filter(|other| **other == version).count();
         let agreed = seen.iter().copied().find(|version| votes(*version) >= DATA_FRAGMENTS);
         match agreed {
             _ if !wanted.contains(&stripe) => {}
-            Some(Some(version)) if code::decode(fragments_of(fragment_ranges, stripe, version), &mut run) => {
+            Some(Some(version))
+                if code::decode(fragments_of(fragment_ranges, stripe, version), &mut decoded) =>
+            {
+                code::encode_one(&decoded, index, &mut run);
                 versions.insert(stripe..stripe + 1, version);
                 continue;
             }
@@ -512,11 +516,10 @@ fn recode(
                 None => patch.holes.push(stripe..stripe + 1),
             },
         }
-        whole.insert(std::mem::replace(&mut run_start, stripe + 1), std::mem::take(&mut run).into());
+        fragments.insert(std::mem::replace(&mut run_start, stripe + 1), std::mem::take(&mut run).into());
     }
-    whole.insert(run_start, run.into());
-    patch.fragment_range =
-        FragmentRange { extents: extents(versions), fragments: code::encode(&whole, index) };
+    fragments.insert(run_start, run.into());
+    patch.fragment_range = FragmentRange { extents: extents(versions), fragments };
     Ok(patch)
 }
 
@@ -582,12 +585,12 @@ fn fragments_of(
         .map(|fragment_range| fragment_range.as_ref().filter(has_version)?.fragments.get(stripe))
 }
 
-/// Ranges of at most [`STEP`] stripes that cover `wanted`. Near neighbours share one.
-pub(super) fn steps(wanted: &RangeSet<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
+/// Ranges that cover `wanted`, as long as the pace allows by then. Near neighbours share one.
+fn steps<'a>(wanted: &RangeSet<u64>, healer: &'a Healer) -> impl Iterator<Item = Range<u64>> + use<'a> {
     let mut rest = wanted.clone();
     std::iter::from_fn(move || {
         let start = rest.first()?.start;
-        let window = start..start + STEP;
+        let window = start..start + STEP * healer.local().backlog().pace.stride();
         let end = rest.overlapping(&window).next_back()?.end.min(window.end);
         rest.remove(window);
         Some(start..end)

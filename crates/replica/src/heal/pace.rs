@@ -31,6 +31,11 @@ impl Pace {
         PLACES_MIN + self.added
     }
 
+    /// How many of the shortest steps a repair takes at once. Each costs its sources and itself several wake-ups.
+    pub(super) fn stride(&self) -> u64 {
+        (self.places() as u64 / 12).clamp(1, 4)
+    }
+
     /// Whether a task must be started that calls [`Healer::keep_pace`].
     pub(super) fn begin(&mut self, repairs: usize) -> bool {
         let is_due = self.quickest.is_none() && repairs >= PLACES_MIN;
@@ -77,14 +82,17 @@ mod tests {
 
     #[test]
     fn repairs_may_double_a_round_trip_of_a_farm_that_works_and_add_20_ms_to_that_of_an_idle_one() {
-        for (each_adds, must_yield, places) in
-            [(100, true, 12..=26), (100, false, 64..=64), (1000, false, 20..=32)]
-        {
+        let settled = |micros_for_each_step: u64, must_yield| {
             let mut pace = Pace::default();
-            for round in 0..200 {
-                pace.note(Duration::from_micros(each_adds * pace.places() as u64 + 200), must_yield);
-                assert!(round < 50 || (places.start() * 3 / 4..=places.end() + 6).contains(&pace.places()));
-            }
-        }
+            let mut round = || {
+                let round_trip = micros_for_each_step * pace.places() as u64 * pace.stride();
+                pace.note(Duration::from_micros(round_trip), must_yield);
+                round_trip
+            };
+            (0..100).map(|_| round()).collect::<Vec<_>>()[50..].iter().sum::<u64>() / 50
+        };
+        assert!((1600..=2100).contains(&settled(100, true)));
+        assert!((15_000..=21_600).contains(&settled(100, false)));
+        assert_eq!(settled(10, false), 10 * 64 * 4);
     }
 }

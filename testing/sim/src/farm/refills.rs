@@ -26,8 +26,7 @@ impl Farm {
                 let make = |number: usize| {
                     let client = client.clone();
                     async move {
-                        let name = format!("{number}").leak();
-                        let file = create(&client, InodeId::ROOT, name, Kind::File).await?;
+                        let file = create(&client, InodeId::ROOT, number.to_string(), Kind::File).await?;
                         client.write(file, 0, contents(number, bytes)).await.map(|_| file)
                     }
                 };

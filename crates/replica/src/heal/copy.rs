@@ -491,7 +491,8 @@ fn recode(
     index: usize,
 ) -> Result<Patch> {
     let (mut fragments, mut patch, mut versions) = (Fragments::default(), Patch::default(), RangeMap::new());
-    let (mut run, mut run_start) = (Vec::with_capacity(stripes.clone().count() * FRAGMENT), stripes.start);
+    let count = wanted.iter().map(|wanted| clip(wanted, &stripes).count()).sum::<usize>();
+    let (mut run, mut run_start) = (Vec::with_capacity(count * FRAGMENT), stripes.start);
     let (mut seen, mut decoded) = (Vec::new(), Vec::new());
     for stripe in stripes.clone() {
         decoded.clear();

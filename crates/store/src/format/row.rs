@@ -67,7 +67,7 @@ pub(crate) enum Kind {
 
 /// A longer span is stored as several. So a search for the spans of some stripes knows at which key to stop, and does
 /// not pass every deleted row from there to the end of the file.
-pub(crate) const SPAN_STRIPES_MAX: u64 = 1024;
+pub(crate) const SPAN_STRIPES_MAX: u64 = 256;
 
 /// The bytes before an item's key or a span's end.
 pub(crate) const INODE_PREFIX: usize = 1 + size_of::<u16>() + size_of::<InodeId>();

@@ -1,6 +1,7 @@
 //! Fragments move to drives, and no drive's fault costs more than what was on it.
 
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use sixfold_disk::{DriveFault, MemoryBay, MemoryDisk, MemoryDrive};
@@ -147,7 +148,7 @@ fn a_stream_costs_a_drive_one_request_for_each_piece_and_a_lone_read_only_itself
 }
 
 #[test]
-fn a_frame_at_rest_has_a_row_for_every_4_mib_whatever_the_size_of_its_writes() {
+fn a_frame_at_rest_has_a_row_for_each_mebibyte_whatever_the_size_of_its_writes() {
     for call in [2, 32, 256] {
         let (disk, mut now) = (MemoryDisk::new(), Instant(0));
         disk.add_bay().swap(Some(MemoryDrive::new(IDENTITY, 0)));
@@ -165,7 +166,7 @@ fn a_frame_at_rest_has_a_row_for_every_4_mib_whatever_the_size_of_its_writes() {
         let before = disk.rows_read();
         assert!(joined(&read(&mut store, FILE, 0..STRIPES)) == fragments(0..STRIPES, 0));
         assert!(
-            disk.rows_read() - before <= 6,
+            disk.rows_read() - before <= STRIPES / 256 + 2,
             "{} rows after calls of {call} stripes",
             disk.rows_read() - before
         );
@@ -478,10 +479,11 @@ fn a_data_folder_becomes_a_drive_that_can_be_freed_and_drained_while_no_vote_res
     drop(store);
     let mut store = open(Some(&rack));
     store.set_standing(Standing::Intact);
-    let held = store.drives().last().unwrap().held_bytes;
+    let oldest = std::fs::read_dir(&old).unwrap().next().unwrap().unwrap().path().join("extents-00000000");
+    let before = oldest.metadata().unwrap().blocks();
     sync(&mut store, OTHER, delete(2));
     pass(&mut store, &mut now, 10);
-    assert!(held > 250 << 20 && store.drives().last().unwrap().held_bytes < held);
+    assert!(before - oldest.metadata().unwrap().blocks() >= 2 * STRIPES);
 
     FolderBay::format(&new, IDENTITY, None).unwrap();
     FolderBay::set_draining(&old, FolderBay::label(&old).unwrap().unwrap(), true).unwrap();

@@ -297,7 +297,13 @@ fn damage_found_while_running_is_remembered_for_the_next_start() {
     assert!(matches!(found, Some(StoreError::Damaged(_))));
     drop(store);
     let mut store = open(&folder);
-    assert!(inodes().all(|inode| committed(&mut store, inode) == Version::ZERO));
+    assert_eq!(store.superblock().loss, Some(Loss::Damaged));
+    store.check_index().unwrap();
+    assert!(inodes().any(|inode| committed(&mut store, inode) == Version::ZERO));
+    for inode in inodes() {
+        let expected = if committed(&mut store, inode) == Version::ZERO { 0..0 } else { 0..2 };
+        assert!(joined(&read(&mut store, inode, 0..2)) == fragments(expected, 1));
+    }
 }
 
 #[test]

@@ -177,6 +177,7 @@ fn the_guide_makes_a_drive_of_a_data_folder_adds_two_and_drains_the_first() {
     (0..2).for_each(|number| fs::create_dir_all(bay(&cluster, 0, number)).unwrap());
     let old = bay(&cluster, 0, 0).with_file_name("old");
     fs::rename(cluster.data(0), &old).and_then(|()| fs::create_dir(cluster.data(0))).unwrap();
+    eventually("the server has let go of its folder", || sixfold_store::FolderDisk::identify(&old).is_ok());
     follow("convert");
     follow("add");
     revive(&cluster);

@@ -331,6 +331,7 @@ fn a_rotten_block_of_the_index_costs_under_a_hundredth_of_the_inodes_and_leaves_
         bytes[place] ^= 1;
         fs::write(path, bytes).unwrap();
 
+        _ = open(&folder).check_index();
         let mut store = open(&folder);
         assert_eq!((store.superblock().loss, store.other_stores().damaged.len()), (Some(Loss::Damaged), 0));
         let (lost, whole): (Vec<_>, Vec<_>) =

@@ -21,6 +21,8 @@ use crate::support::*;
 struct Inode {
     head: Model,
     kept: Vec<(Range<Era>, Model)>,
+    /// The version that entries share, and the stripes that have had it.
+    sequence: (u64, BTreeSet<u64>),
 }
 
 struct Run {
@@ -39,8 +41,11 @@ fn kept_versions_never_change_and_give_all_their_room_back() {
     for seed in seeds(300) {
         let disk = MemoryDisk::new();
         let open = || open_with(disk.clone(), Options::tiny());
-        let inodes =
-            [FILE, OTHER].map(|inode| (inode, Inode { head: Model::new(inode), kept: Vec::new() })).into();
+        let inodes = [FILE, OTHER]
+            .map(|inode| {
+                (inode, Inode { head: Model::new(inode), kept: Vec::new(), sequence: Default::default() })
+            })
+            .into();
         let (now, eras, done, reads) = Default::default();
         let mut run = Run { rng: Rng::with_seed(seed), now, store: open(), eras, inodes, done, reads };
         for _ in 0..3 {
@@ -129,11 +134,16 @@ impl Run {
     }
 
     fn write(&mut self, inode: InodeId, life: Life) {
-        let Inode { head, kept } = self.inodes.get_mut(&inode).unwrap();
+        let Inode { head, kept, sequence } = self.inodes.get_mut(&inode).unwrap();
         if head.metadata.life == Life::Gone {
             return;
         }
         let (mut change, seq) = (records::change(&mut self.rng), head.committed.seq + 1);
+        if change.runs.spans().flatten().any(|stripe| sequence.1.contains(&stripe)) {
+            *sequence = (sequence.0 + (1 << 32), BTreeSet::new());
+        }
+        sequence.1.extend(change.runs.spans().flatten());
+        change.sequel.iter_mut().for_each(|sequel| sequel.version = sequence.0);
         (change.metadata.life, change.metadata.tag.era) = (life, self.eras.newest);
         let after = head.clone().after(inode, &WalRecord::Learn(entry(seq, change.clone())));
         change.metadata.length = after.stripes.keys().last().map_or(0, |last| last + 1) * STRIPE as u64;
@@ -165,7 +175,7 @@ impl Run {
     }
 
     fn begin_reads(&mut self, inode: InodeId) {
-        let (Inode { head, kept }, history) =
+        let (Inode { head, kept, .. }, history) =
             (&self.inodes[&inode], self.store.replica(inode).unwrap().history.clone());
         assert!(
             history
@@ -191,7 +201,7 @@ impl Run {
     /// How many different stripes all the versions have.
     fn stripes(&self) -> u64 {
         let mut all = BTreeSet::new();
-        for (inode, Inode { head, kept }) in &self.inodes {
+        for (inode, Inode { head, kept, .. }) in &self.inodes {
             let stripes = kept.iter().map(|(_, model)| model).chain([head]).flat_map(|model| &model.stripes);
             all.extend(stripes.map(|(stripe, (version, _))| (inode, stripe, version)));
         }

@@ -38,6 +38,13 @@ pub(crate) fn stripes_of(fragment_range: &FragmentRange) -> Stripes {
         .collect()
 }
 
+/// The same entry with a run for each stripe. A restart may divide its runs where their versions change.
+pub(crate) fn by_stripe(entry: &Arc<LogEntry>) -> Arc<LogEntry> {
+    let (mut entry, runs) = (LogEntry::clone(entry), &entry.change.runs);
+    entry.change.runs = runs.spans().flatten().flat_map(|stripe| runs.within(stripe..stripe + 1)).collect();
+    Arc::new(entry)
+}
+
 impl Model {
     pub(crate) fn new(inode: InodeId) -> Self {
         Self { metadata: Metadata::initial(inode), ..Self::default() }
@@ -90,7 +97,7 @@ impl Model {
                 if let Some(replaced) = replaced.filter(|_| entry.is_recovery_entry()) {
                     self.entries.truncate(replaced);
                 }
-                self.entries.push(entry.clone())
+                self.entries.push(by_stripe(entry))
             }
             WalRecord::Committed(version) => {
                 self.way_to(*version).iter().flatten().for_each(|entry| self.commit(entry))

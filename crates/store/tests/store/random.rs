@@ -15,7 +15,7 @@ use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::{InodeId, Instant};
 use sixfold_store::{Done, FolderDisk, Job, Options, Position, Standing, Store, StoreError, WalRecord};
 
-use crate::model::{Model, Stripes, stripes_of};
+use crate::model::{Model, Stripes, by_stripe, stripes_of};
 use crate::support::{IDENTITY, inventory, is_extent_store, rest, run_jobs};
 
 const INODES: u64 = 8;
@@ -144,7 +144,7 @@ fn observe(store: &mut Store, inode: InodeId) -> Result<Model, StoreError> {
     assert_eq!(store.is_unsettled(inode)?, seen.is_unsettled());
     let listed = inventory(store, Scope::of_bucket(bucket_of(inode)))?.inodes.remove(&inode);
     assert_eq!(listed, seen.is_listed().then_some(replica_state));
-    Ok(seen)
+    Ok(Model { entries: seen.entries.iter().map(by_stripe).collect(), ..seen })
 }
 
 impl History {

@@ -37,6 +37,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [exact-sizes](decisions/exact-sizes.md) | Every holder hears of every size | current |
 | [fence](decisions/fence.md) | A fence keeps reads from old sizes, and no size is raised for that | current |
 | [file-locks](decisions/file-locks.md) | File locks that are lost | superseded |
+| [folder-to-drive](decisions/folder-to-drive.md) | A data folder becomes a drive | current |
 | [forecasting-hidden-writes](decisions/forecasting-hidden-writes.md) | Forecasting a hidden write | superseded |
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
 | [fuseblk](decisions/fuseblk.md) | Mounting as `fuseblk`, so that `syncfs` waits | current |
@@ -102,11 +103,13 @@ Language models wrote the code and the entries, and made every check that they r
 | [relays](decisions/relays.md) | A home runs one step in its caller's name, and relays the others | current |
 | [renames](decisions/renames.md) | A cheaper rename | current |
 | [replica](decisions/replica.md) | The replica, apart from the server | current |
+| [rescued-index](decisions/rescued-index.md) | A damaged index is rescued by buckets | current |
 | [runtime](decisions/runtime.md) | The runtime: one mutex, and whoever holds it sends | current |
 | [salvage](decisions/salvage.md) | A salvage that asks | current |
 | [sealed-memory](decisions/sealed-memory.md) | A lost page lease breaks the seal of SQLite's index | current |
 | [second-claimants](decisions/second-claimants.md) | A server is the process that its peers reach | current |
 | [seeing](decisions/seeing.md) | Seeing from the mounts, evicting by lease, and checking a moving tree | current |
+| [sequences](decisions/sequences.md) | One version for the stripes that are written in order | current |
 | [setting-aside](decisions/setting-aside.md) | When a store is set aside | current |
 | [simulator](decisions/simulator.md) | A simulator that can tell when it is blind | current |
 | [snapshot-eras](decisions/snapshot-eras.md) | A snapshot is the end of an era | current |

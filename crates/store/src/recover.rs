@@ -71,7 +71,9 @@ pub(crate) fn recover<T>(
     let opened =
         match open(format.map(|format| with_loss((format == Format::Replacement).then_some(Loss::Empty)))) {
             // To set the store aside takes no room.
-            Err(StoreError::Damaged(why)) if disk.files()?.contains(&FileName::Damaged) => {
+            Err(StoreError::Damaged(why))
+                if !options.is_backup && disk.files()?.contains(&FileName::Damaged) =>
+            {
                 match rescue(&disk, identity) {
                     Err(error) if error.is_full() => Err(StoreError::Damaged(why)),
                     rescued => rescued.and_then(|()| open(None)),

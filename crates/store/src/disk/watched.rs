@@ -151,12 +151,12 @@ mod tests {
 
     #[test]
     fn a_client_passes_any_number_of_calls_in_spare_time() {
-        let (threads, gate, patience) = (WatchedThreads::default(), Arc::new(Mutex::new(())), IDLE_MAX * 60);
+        let (threads, gate, patience) = (WatchedThreads::default(), Arc::new(Mutex::new(0)), IDLE_MAX * 60);
         let closed = gate.lock();
         thread::scope(|scope| {
             for _ in 0..2 * THREADS_MAX {
                 let (threads, gate) = (&threads, gate.clone());
-                let pass = move || Ok(gate.lock()).map(drop);
+                let pass = move || Ok(*gate.lock());
                 scope.spawn(move || threads.call_in(Turn::Spare, patience, pass).unwrap());
             }
             let counts = |state: &State| (state.running.len(), state.waiting[Turn::Spare as usize].len());

@@ -172,7 +172,7 @@ impl Page {
         ] {
             page.add(&format!("server_{name}"), help, ConstGauge::new(value as f64));
         }
-        let of_drives: [(_, _, fn(&DriveHealth) -> u64); _] = [
+        let of_drives: [(_, _, OfDrive); _] = [
             ("bytes", "The size of a drive", |it| it.total_bytes),
             ("free_bytes", "What is free on it", |it| it.free_bytes),
             ("held_bytes", "The fragments that it holds", |it| it.held_bytes),
@@ -276,6 +276,8 @@ impl EncodeMetric for Buckets {
         MetricType::Histogram
     }
 }
+
+type OfDrive = fn(&DriveHealth) -> u64;
 
 /// A gauge for each drive's folder. A drive that is lost shares that with its successor.
 #[derive(Debug)]

@@ -60,7 +60,7 @@ forms! {
     struct Change for entry::Change<FRAGMENT> {
         0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,
         4 receipts: Sparse<Vec<OpId>>, 5 dependencies: Sparse<Map<SetId, [Option<Synced>; 6]>>,
-        6 debts: Sparse<Set<(SetId, OpId)>>,
+        6 debts: Sparse<Set<(SetId, OpId)>>, 16 sequel: Option<Extent>,
     }
     enum Redundancy for entry::Redundancy {
         0 None, 1 Neighbour(0 runs: Runs<FRAGMENT>), 2 Whole(0 runs: Runs<STRIPE>), 3 First(0 runs: Runs<FRAGMENT>),
@@ -113,6 +113,7 @@ forms! {
         #[default] 11 format: u32, 12 number: Sparse<u64>, 13 wal_firsts: Sparse<[u64; 2]>,
         14 level: Sparse<Level>, 20 next_drive_segment: Sparse<u64>,
         21 used_numbers: Option<Vec<Range<u64>>>, 22 young_tombstones: Sparse<Vec<InodeRow>>,
+        23 lost_buckets: Sparse<Vec<u16>>,
     }
     pub(crate) struct SegmentRow for segments::SegmentRow {
         0 number: u64, 1 live_bytes: u64, 2 length: u64, 3 drive: Option<DriveId>,

@@ -66,6 +66,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [levels](decisions/levels.md) | Levels: upgrades without a stop | current |
 | [limits](decisions/limits.md) | Which bugs are limits | current |
 | [limping-servers](decisions/limping-servers.md) | A server that limps | current |
+| [lines](decisions/lines.md) | A popular name's line repairs itself | current |
 | [loans](decisions/loans.md) | What the kernel may remember | superseded |
 | [lock-queue](decisions/lock-queue.md) | A queue for file locks | current |
 | [loopback](decisions/loopback.md) | A server reaches itself without a socket | current |

@@ -19,7 +19,7 @@ const AT_ONCE: usize = 64;
 pub async fn check_snapshot(reader: &Reader, era: Era) -> Result<Report> {
     let (mut report, mut seen) = (Report::default(), BTreeSet::from([InodeId::ROOT]));
     let mut waiting = vec![(InodeId::ROOT, reader.apply(era, InodeId::ROOT, Stat).await?.links)];
-    // For each file of which only some names have been found, how many it counts and how many those are.
+    // For each file, how many names it counts and how many have been found.
     let mut linked = BTreeMap::<InodeId, (u32, u32)>::new();
     let miscount = |inode, counted, found| Problem {
         inode,
@@ -53,11 +53,12 @@ pub async fn check_snapshot(reader: &Reader, era: Era) -> Result<Report> {
                 Err(error) => return Err(error),
                 Ok(attrs) if attrs.kind != entry.kind => fault = Some(Fault::DanglingName),
                 Ok(attrs) if !inode.is_directory() => {
-                    let (_, found) = linked.remove(&inode).unwrap_or_default();
-                    report.totals.files += u64::from(found == 0);
-                    report.totals.bytes =
-                        report.totals.bytes.saturating_add(attrs.size * u64::from(found == 0));
-                    linked.extend((found + 1 != attrs.links).then_some((inode, (attrs.links, found + 1))));
+                    let (_, found) = linked.entry(inode).or_insert_with(|| {
+                        report.totals.files += 1;
+                        report.totals.bytes = report.totals.bytes.saturating_add(attrs.size);
+                        (attrs.links, 0)
+                    });
+                    *found += 1;
                 }
                 Ok(attrs) if attrs.parent == dir && seen.insert(inode) => waiting.push((inode, attrs.links)),
                 Ok(_) => fault = Some(Fault::WrongParent),
@@ -67,6 +68,8 @@ pub async fn check_snapshot(reader: &Reader, era: Era) -> Result<Report> {
             }
         }
     }
-    linked.into_iter().for_each(|(inode, (counted, found))| report.add(miscount(inode, counted, found)));
+    for (inode, (counted, found)) in linked.into_iter().filter(|(_, (counted, found))| counted != found) {
+        report.add(miscount(inode, counted, found));
+    }
     Ok(report)
 }

@@ -69,6 +69,7 @@ impl Query {
             | Self::Debts(_)
             | Self::Arrears(_)
             | Self::Stints { .. }
+            | Self::Kept(..)
             | Self::Probe(_)
             | Self::Surrender(_) => Role::Server(ServerId(0)),
             Self::AntiEntropy

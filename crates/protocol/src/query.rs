@@ -110,6 +110,8 @@ pub enum Query {
     Cut(Era, Cut),
     /// Asks which version of an inode the snapshot of this era has.
     Frozen(InodeId, Era),
+    /// The same for a salvage, in which a server that does not vote shows what it has kept. The answer is [`Answer::Frozen`].
+    Kept(InodeId, Era),
     /// Reads part of an inode at exactly this version, which may be kept for a snapshot. The answer is [`Answer::Copied`].
     ReadFrozen(InodeId, Version, Want),
     /// Asks how many stripes only the snapshot of this era holds, among the next versions that were left from this era and inode on.

@@ -8,6 +8,7 @@ use sixfold_protocol::id::Era;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::snapshot::Frozen;
 use sixfold_protocol::{InodeId, Version, unless_planted};
+use sixfold_store::Store;
 
 use crate::Result;
 use crate::context::Context;
@@ -21,10 +22,10 @@ pub(crate) fn find(cx: &mut Context, inode: InodeId, era: Era) -> Result<Option<
         return Ok(None);
     }
     let at = |version, metadata, recovery, until| Ok(Some(Frozen::At { version, metadata, recovery, until }));
-    let copy = cx.store.replica(inode)?;
-    if let Some(kept) = copy.history.of(era).cloned() {
-        return at(kept.version, cx.store.kept_metadata(inode, &kept)?, None, Some(kept.eras.end));
+    if let found @ Frozen::At { .. } = kept(cx.store, inode, era)? {
+        return Ok(Some(found));
     }
+    let copy = cx.store.replica(inode)?;
     let (state, tag) = (copy.replica_state, copy.metadata.tag);
     // Every server that has erased a tombstone must say the same as those that have yet to.
     if era < tag.born || copy.metadata.life == Life::Gone && tag.era <= era {
@@ -45,4 +46,14 @@ pub(crate) fn find(cx: &mut Context, inode: InodeId, era: Era) -> Result<Option<
         }
         recovery => at(state.committed, copy.metadata.clone(), recovery.map(|entry| entry.version), None),
     }
+}
+
+/// The version that the store has kept for an era. A copy that is not whole may have those of another chain.
+pub(crate) fn kept(store: &mut Store, inode: InodeId, era: Era) -> Result<Frozen> {
+    let copy = store.replica(inode)?;
+    let Some(kept) = copy.history.of(era).filter(|_| !copy.replica_state.partial).cloned() else {
+        return Ok(Frozen::Lost);
+    };
+    let metadata = store.kept_metadata(inode, &kept)?;
+    Ok(Frozen::At { version: kept.version, metadata, recovery: None, until: Some(kept.eras.end) })
 }

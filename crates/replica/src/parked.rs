@@ -80,7 +80,7 @@ fn needed_rows(request: &Request) -> &[InodeId] {
             Append { .. } | Committed(_) | RequestPromise { .. } | Fetch { .. } | Attest(..),
         )
         | Request::Query(_, Query::Copy(inode, ..) | Query::RecoveryEntry(inode))
-        | Request::Query(_, Query::Frozen(inode, _) | Query::ReadFrozen(inode, ..)) => {
+        | Request::Query(_, Query::Frozen(inode, _) | Query::Kept(inode, _) | Query::ReadFrozen(inode, ..)) => {
             std::slice::from_ref(inode)
         }
         Request::BulkFetch(fetch) => std::slice::from_ref(&fetch.inode),

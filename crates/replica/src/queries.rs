@@ -17,7 +17,7 @@ pub(crate) fn shown_by(query: &Query, store: &Store, set: SetId) -> SyncPoint {
     match query {
         Query::Compare(_) => SyncPoint::all(store),
         Query::Inspect(inodes) => SyncPoint::of(store, inodes),
-        Query::RecoveryEntry(inode) => SyncPoint::of(store, &[*inode]),
+        Query::RecoveryEntry(inode) | Query::Kept(inode, _) => SyncPoint::of(store, &[*inode]),
         // The announcement of an era is logged under the counter's id.
         Query::Cut(_, Cut::Close) => SyncPoint::of(store, &[InodeId::counter(set)]),
         Query::Frozen(inode, _) => SyncPoint::of(store, &[*inode, InodeId::counter(set)]),

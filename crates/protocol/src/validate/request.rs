@@ -328,7 +328,10 @@ fn query(set: SetId, query: &Query) -> Checked {
         Query::Eras(told) => eras(told),
         Query::Cut(_, Cut::Announce(pause)) => ensure(*pause <= PAUSE_MAX, "a cut's pause is too long"),
         Query::Cut(_, Cut::Close | Cut::Open) | Query::Held(..) => Ok(()),
-        Query::RecoveryEntry(inode) | Query::Claims(inode) | Query::Frozen(inode, _) => in_set(set, *inode),
+        Query::RecoveryEntry(inode)
+        | Query::Claims(inode)
+        | Query::Frozen(inode, _)
+        | Query::Kept(inode, _) => in_set(set, *inode),
         Query::Report(report) => usage(report),
     }
 }

@@ -161,6 +161,7 @@ forms! {
         32 KeepCopy(0 order: u64), 33 Admit,
         180 Eras(0 eras: Eras), 181 Cut(0 era: Era, 1 step: Cut), 182 Frozen(0 inode: InodeId, 1 era: Era),
         183 ReadFrozen(0 inode: InodeId, 1 version: Version, 2 want: Want), 184 Held(0 era: Era, 1 from: (Era, InodeId)),
+        185 Kept(0 inode: InodeId, 1 era: Era),
         13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
     struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }

@@ -130,12 +130,13 @@ impl Healer {
         end: Era,
         route: Route,
     ) -> Result<Option<(Keep, Vec<ServerId>)>> {
+        let query = if route == Route::Salvage { Query::Kept } else { Query::Frozen };
         let ask = async |peer| match route {
             Route::Relay(link) => match self.ask_through(link, inode, peer, Subject::Frozen(era)).await? {
                 Finding::Frozen(frozen) => Some((peer, *frozen)),
                 _ => None,
             },
-            _ => match self.ask(peer, Query::Frozen(inode, era)).await? {
+            _ => match self.ask(peer, query(inode, era)).await? {
                 (_, Answer::Frozen(frozen)) => Some((peer, *frozen)),
                 _ => None,
             },
@@ -149,7 +150,8 @@ impl Healer {
                 Ok(Some((Keep { inode, version: it.version, metadata: it.metadata, until }, it.holders)))
             }
             // A version that is beyond repair must not keep the inode itself from being repaired.
-            None if route == Route::Salvage || is_beyond_repair(&found) => Ok(None),
+            None if route == Route::Salvage && found.len() == SET_SIZE - 1 => Ok(None),
+            None if route != Route::Salvage && is_beyond_repair(&found) => Ok(None),
             None => Err(RetryReason::TooFewSources),
         }
     }

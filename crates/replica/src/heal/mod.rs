@@ -269,7 +269,7 @@ impl Healer {
         }
         let inode = match query {
             Query::Copy(inode, ..) | Query::RecoveryEntry(inode) => inode,
-            Query::Frozen(inode, _) | Query::ReadFrozen(inode, ..) => inode,
+            Query::Frozen(inode, _) | Query::Kept(inode, _) | Query::ReadFrozen(inode, ..) => inode,
             Query::Inspect(ref inodes) if inodes.len() == 1 => inodes[0],
             _ => return Some((server, self.peers.ask(server, query).await?)),
         };

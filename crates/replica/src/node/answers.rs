@@ -38,6 +38,7 @@ impl ServerState {
             Query::Frozen(..) if !self.admission.serves(self.sessions.host(link).is_some()) => Answer::Unable,
             Query::Frozen(inode, era) => frozen::find(&mut context!(self), inode, era)?
                 .map_or(Answer::Unable, |found| Answer::Frozen(Box::new(found))),
+            Query::Kept(inode, era) => Answer::Frozen(Box::new(frozen::kept(&mut self.store, inode, era)?)),
             Query::Held(era, from) if self.peering.is_own_store_intact() => {
                 let read =
                     self.store.held_alone(era, from).map(|(stripes, next)| Answer::Held(stripes, next));

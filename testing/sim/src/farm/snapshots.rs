@@ -9,6 +9,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::message::{InodeRequest, Request};
 use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::salvage::Plan;
 use sixfold_protocol::snapshot::{Cut, Eras, PAUSE};
 use sixfold_protocol::{SetId, WallTime};
 
@@ -241,4 +242,33 @@ fn a_set_that_goes_back_to_before_a_snapshot_shows_none_of_it() {
     let newer = farm.take(admin, "newer");
     let read = [older, lost, newer].map(|era| farm.read_kept(admin, era, file));
     assert_eq!(read, [Ok("first".into()), Err(Error::Gone(file)), Ok("second".into())]);
+}
+
+/// The old folder has the snapshot's version as its head, and with it the fourth fragments.
+#[test]
+fn a_salvage_gives_every_server_the_kept_versions() {
+    on_cases(4, |seed| {
+        let mut farm = Farm::new(seed);
+        let (files, admin) = (["changed", "removed"].map(|name| farm.make_named(name)), farm.admin());
+        files.into_iter().for_each(|file| farm.write(admin, file, LINE));
+        let era = farm.take(admin, "a");
+        farm.pass(10 * SECOND);
+        let old = farm.copy_folders(0);
+        farm.write(admin, files[0], "later".into());
+        farm.call(admin, async |client| client.unlink(ROOT, "removed".into()).await);
+        farm.pass(40 * SECOND);
+        farm.world.stop(admin, Stop::Crash);
+        let mut folders = farm.copy_folders(0);
+        folders[..3].clone_from_slice(&[Default::default(), Default::default(), old[2].clone()]);
+        farm.start_on(0, &folders);
+        farm.pass(5 * SECOND);
+        farm.salvage_with(Plan::for_right_folders);
+
+        [4, 5].into_iter().for_each(|server| farm.world.stop(server, Stop::Crash));
+        let reader = farm.world.add_read_only_node();
+        let listed = farm.answer(reader, async move |it| Reader::new(&it).list_all(era, ROOT).await);
+        assert_eq!(listed.map(|lines| lines.len()), Ok(2));
+        assert_eq!(files.map(|file| farm.read_kept(reader, era, file)), [Ok(LINE), Ok(LINE)]);
+        Ok(())
+    });
 }

@@ -1,6 +1,7 @@
 //! Makes calls on the world's clients, and writes down how each ends.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
@@ -46,8 +47,8 @@ pub(crate) struct History {
     struck: BTreeMap<ClientId, Duration>,
     /// The faults so far, apart from stops and pauses, which the world knows of.
     pub(crate) spells: Vec<Spell>,
-    /// What each snapshot has shown, and the instant that it is to be of.
-    pub(crate) pictures: Vec<(Duration, Picture)>,
+    /// What each snapshot has shown, with the time from its cut's announcement to the instant that it is to be of.
+    pub(crate) pictures: Vec<(Range<Duration>, Picture)>,
     reporter: Sender<(TaskId, Ending)>,
     endings: Receiver<(TaskId, Ending)>,
 }
@@ -193,7 +194,13 @@ impl History {
             if self.pictures.is_empty() {
                 return Ok(());
             }
-            for (at, picture) in &self.pictures {
+            // The entry of a client that dies during a cut waits in the servers' buffers until the cut is over.
+            for call in calls.iter_mut().filter(|it| it.ending == Ending::Crashed) {
+                let cuts = self.pictures.iter().map(|(cut, _)| cut);
+                let awaited = cuts.filter(|cut| cut.start <= call.end && cut.end < call.end + PAUSE_MAX);
+                call.end = awaited.map(|cut| cut.end + Duration::from_nanos(2)).fold(call.end, Duration::max);
+            }
+            for (Range { end: at, .. }, picture) in &self.pictures {
                 // A read may pass a change that is still under way, which the snapshot has all the same.
                 let begun = calls.iter().filter(|it| !it.call.is_read() && it.start < *at);
                 let last_end = begun.map(|it| it.end).max().unwrap_or_default();
@@ -201,10 +208,6 @@ impl History {
                 passing
                     .filter(|it| !matches!(it.call, Call::AtOnce(..)))
                     .for_each(|it| it.start = it.start.min(*at));
-                // A dead client's entry of the next era waits in the servers' buffers until the cut is over.
-                let late = calls.iter_mut().filter(|it| it.ending == Ending::Crashed && it.end <= *at);
-                late.filter(|it| *at < it.end + PAUSE_MAX)
-                    .for_each(|it| it.end = *at + Duration::from_nanos(2));
                 calls.push(picture.as_call(*at, *part, top));
             }
             check::linearizable(*part, &calls).map_err(|why| format!("a snapshot is {why}"))

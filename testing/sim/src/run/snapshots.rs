@@ -163,7 +163,7 @@ impl Run {
         }
         let taker = snapshot.name.split('-').next().and_then(|node| node.parse().ok());
         let instant = self.world.cuts[&(taker.expect("it is named after its taker"), snapshot.era)];
-        self.history.pictures.push((instant, picture.clone()));
+        self.history.pictures.push((self.world.announced[&snapshot.era]..instant, picture.clone()));
         self.album().pictures.insert(snapshot.era, (snapshot, picture));
         Ok(())
     }

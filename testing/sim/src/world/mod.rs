@@ -98,6 +98,8 @@ pub(crate) struct World {
     pub(crate) inspected: usize,
     /// When each node began to open the era after one that it had closed. That is the instant of its snapshot.
     pub(crate) cuts: BTreeMap<(NodeId, Era), Duration>,
+    /// When the end of each era was first announced.
+    pub(crate) announced: BTreeMap<Era, Duration>,
     pub(crate) trace: Trace,
     pub(crate) tally: Tally,
 }
@@ -128,6 +130,7 @@ impl World {
             inodes: BTreeSet::from([InodeId::VOLUME, InodeId::ROOT]),
             inspected: 0,
             cuts: BTreeMap::new(),
+            announced: BTreeMap::new(),
             trace,
             tally: Tally::default(),
         };
@@ -551,8 +554,11 @@ impl World {
         {
             self.inspected += inodes.len();
         }
-        if let Action::Send(_, Request::Query(_, Query::Cut(era, Cut::Open))) = action {
-            self.cuts.entry((id, *era)).or_insert(self.time.get());
+        if let Action::Send(_, Request::Query(_, Query::Cut(era, step))) = action {
+            self.announced.entry(*era).or_insert(self.time.get());
+            if *step == Cut::Open {
+                self.cuts.entry((id, *era)).or_insert(self.time.get());
+            }
         }
         let Action::Send(server, Request::Inode(inode, request)) = action else { return };
         if Attacker::owns(*inode) {

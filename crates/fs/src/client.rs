@@ -4,6 +4,7 @@ mod allocate;
 mod file;
 mod lookup;
 mod names;
+mod projects;
 mod references;
 mod rename;
 mod turns;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sixfold_log::{Admission, Config, HardWait, Leader};
 use sixfold_protocol::audit::Debts;
+use sixfold_protocol::id::ProjectId;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::Mode;
 use sixfold_protocol::timing::OUTAGE_GRACE;
@@ -34,7 +36,7 @@ use crate::file_locks::FileLocks;
 use crate::identity::Identity;
 use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
-use crate::ops::{ContestPageLease, Op, Operation, Output, Pass, Request, Stat};
+use crate::ops::{Allocate, ContestPageLease, Op, Operation, Output, Pass, Request, SetAttrs, Stat};
 use crate::retries::Retries;
 use crate::transaction::{self, Coordinator, Errand, FarVotes};
 use crate::{Conflict, Error, InodeState, Result, Stats};
@@ -49,6 +51,8 @@ pub struct Client {
     leader: Leader<InodeState>,
     identity: Identity,
     umask: u16,
+    /// See [`Request::project`].
+    project: Option<ProjectId>,
     is_fenced: bool,
     pass: Option<Pass>,
     /// The calls are steps of a larger one, which has been admitted as a whole.
@@ -71,6 +75,8 @@ struct Shared {
     listings: Listings,
     bookmarks: Bookmarks,
     closes: Closes,
+    /// When this client last did something that may have freed a quota.
+    freed_at: Mutex<Option<Instant>>,
     coordinator: Coordinator,
     stats: Mutex<Stats>,
 }
@@ -85,6 +91,7 @@ impl Client {
             }),
             identity,
             umask: 0,
+            project: None,
             is_fenced: false,
             pass: None,
             is_admitted: false,
@@ -103,6 +110,7 @@ impl Client {
             leader: self.leader.clone(),
             identity,
             umask: self.umask,
+            project: self.project,
             is_fenced: self.is_fenced,
             pass: self.pass,
             is_admitted: self.is_admitted,
@@ -223,6 +231,10 @@ impl Client {
     pub(crate) fn request(&self, op: impl Into<Op>) -> Request {
         let mut request = Request::new(op, self.identity.clone());
         request.may_pause = !self.is_read_only();
+        request.project = self.project;
+        if matches!(request.op, Op::SetAttrs(SetAttrs { size: Some(_), .. }) | Op::EmptyInTurn(_) | Op::Allocate(Allocate { zero: true, .. })) {
+            self.note_freeing();
+        }
         request.pass = self.pass.filter(|_| request.op.meets_turns());
         request
     }
@@ -270,6 +282,7 @@ impl Client {
                     self.sleep(pause).await;
                     waited += pause;
                 }
+                Err(Error::QuotaExceeded) => Box::pin(self.await_quota(&mut waited)).await?,
                 // A set that has just started hears the others within moments, if they are up.
                 Err(Error::Log(LogError::Unadmitted(_))) if waited < OUTAGE_GRACE || HardWait::goes_on() => {
                     HardWait::meet_outage();

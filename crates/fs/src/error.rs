@@ -62,6 +62,10 @@ pub enum Error {
     TooManyRetries(InodeId),
     #[error("inode {0} does not list that name, so it can only be removed; run `sixfold fsck --repair`")]
     StaleName(InodeId),
+    #[error("the tree has reached its quota")]
+    QuotaExceeded,
+    #[error("the two are under different quotas")]
+    OtherProject,
 }
 
 /// What another operation has put in the way of this one. The client deals with these, and programs never see them.

@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
+use sixfold_protocol::id::ProjectId;
+use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata, Tag};
 use sixfold_protocol::wire::{self, Malformed};
 use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, STRIPE, ServerId, WallTime};
 
@@ -96,7 +97,11 @@ impl InodeState {
         let is_locked = self.is_locked();
         let is_settled = links > 0 && self.intents.is_empty() && self.tx_records.is_empty() && !is_locked;
         let is_dying = links == 1 && self.edits().any(|edit| matches!(edit, Edit::Unlink(_)));
-        Metadata { life, length, stripes, is_settled, is_dying, is_locked, state, ..Metadata::default() }
+        // A removal frees a quota at once, unless a program goes on writing to the file.
+        let is_charged = |it: &Attrs| if links == 0 { it.mtime == it.ctime } else { !is_dying };
+        let project = self.attrs().filter(is_charged).map_or(ProjectId(0), |attrs| attrs.project);
+        let tag = Tag { project, ..Tag::default() };
+        Metadata { life, length, stripes, is_settled, is_dying, is_locked, state, tag, ..Metadata::default() }
     }
 
     /// Whether a file lock is held or waited for by a client that has not fallen silent.
@@ -215,6 +220,8 @@ pub struct Attrs {
     /// Drawn at birth, to tell the inode from a lost one that had its id. It is 0 if the inode was made before
     /// disk format 10.
     pub generation: u32,
+    /// The tree whose [quota](crate::quotas) it counts against. It comes from the directory, at birth.
+    pub project: ProjectId,
     /// The file has lost its last execute bit, and so may be running without one.
     pub was_executable: bool,
     /// Counts the changes of the contents while the file [may be running](Self::may_be_running).
@@ -242,6 +249,7 @@ impl Attrs {
             mtime: time,
             ctime: time,
             generation: 0,
+            project: ProjectId(0),
             was_executable: false,
             revision: 0,
             is_leased: false,

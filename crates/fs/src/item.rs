@@ -69,6 +69,8 @@ pub enum Family {
     KeptToken,
     /// On set 0's counter, the [catalog](crate::snapshots::Catalog) of snapshots.
     Catalog = 0x80,
+    /// On set 0's counter, the [quotas](crate::quotas::Quotas).
+    Quotas,
 }
 
 impl Family {

@@ -202,8 +202,8 @@ impl Check<'_> {
     }
 
     /// All that a new inode takes from this directory.
-    pub(crate) fn heritage(self) -> Heritage {
-        Heritage { group: inherited_group(self.file), list: self.lists.default.clone() }
+    pub(crate) fn heritage(self, project: sixfold_protocol::id::ProjectId) -> Heritage {
+        Heritage { group: inherited_group(self.file), list: self.lists.default.clone(), project }
     }
 
     /// Whether the caller may read or write the extended attribute called `name`.

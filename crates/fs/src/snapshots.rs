@@ -4,7 +4,7 @@
 //!
 //! [takes]: take
 
-mod cut;
+pub(crate) mod cut;
 mod diff;
 mod reader;
 mod restore;

@@ -66,6 +66,8 @@ fn errno(error: &Error) -> Errno {
         Error::ValueTooLarge => Errno::E2BIG,
         Error::TooManyFileLocks => Errno::ENOLCK,
         Error::NothingAhead => Errno::ENXIO,
+        Error::QuotaExceeded => Errno::EDQUOT,
+        Error::OtherProject => Errno::EXDEV,
         Error::NoXattr => Errno::ENODATA,
         // The kernel answers this by walking the path again, if the call had one.
         Error::Gone(_) | Error::StaleName(_) => Errno::ESTALE,

@@ -20,6 +20,7 @@ use crate::fd_keeper::{MAY_PASS, Question};
 use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::order::Lock;
+use crate::quotas::{QUOTA, QuotaReply, parse_order};
 use crate::reply::{DirectRead, PageIn};
 use crate::snapshots::{is_folder, is_frozen, or_folder};
 use crate::{attrs, kernel};
@@ -56,7 +57,7 @@ impl Filesystem for Requests {
 
     fn statfs(&self, request: &Request, ino: INodeNo, reply: ReplyStatfs) {
         let ino = if is_frozen(ino) { INodeNo::ROOT } else { ino };
-        self.on_inode("statfs", request, ino, reply, |_| self.mount.clone().space(request.pid()));
+        self.on_inode("statfs", request, ino, reply, |inode| self.mount.clone().space(inode, request.pid()));
     }
 
     // Names.
@@ -335,6 +336,10 @@ impl Filesystem for Requests {
             && let Some(question) = Question::parse(argument)
         {
             return if is_frozen(ino) { reply.ioctl(0, &[]) } else { self.on_question(request, ino, question, reply) };
+        }
+        if command == QUOTA && let Some(order) = parse_order(argument) {
+            let caller = Requester::of(request);
+            return self.on_inode("quota", request, ino, QuotaReply(reply), |dir| self.mount.clone().obey_quota(dir, order, caller));
         }
         if command == HAS_LOST_LOCK && self.locks.has_lost(self.mount.nodes.inode(ino), handle) {
             return reply.ioctl(0, &[]);

@@ -10,6 +10,8 @@ use bytes::Bytes;
 use sixfold_protocol::admission::Dependencies;
 use sixfold_protocol::audit::Debts;
 use sixfold_protocol::entry::Batch;
+use sixfold_protocol::id::ProjectId;
+use sixfold_protocol::quota::Measure;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::level::Level;
 use sixfold_protocol::message::Want;
@@ -95,7 +97,9 @@ impl<'a, S: StateMachine> Object<'a, S> {
         if self.batch.is_some() {
             let Metadata { low_water_mark, mut tag, .. } = self.cache.metadata;
             tag.level = self.level();
-            self.cache.metadata = Metadata { low_water_mark, tag, ..self.cache.state.to_metadata() };
+            let described = self.cache.state.to_metadata();
+            tag.project = described.tag.project;
+            self.cache.metadata = Metadata { low_water_mark, tag, ..described };
         }
         (self.batch, self.wants)
     }
@@ -178,6 +182,11 @@ impl<'a, S: StateMachine> Object<'a, S> {
             return Ok(());
         }
         self.sessions.lack_of_room(self.id.set(), growth).map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// Whether a project may get no more data.
+    pub fn is_overdrawn(&self, project: ProjectId) -> bool {
+        self.sessions.is_overdrawn(self.id.set(), project, Measure::Bytes)
     }
 
     /// Whether the object has no log at all: it is about to be created, or was deleted long ago.

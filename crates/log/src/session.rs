@@ -17,6 +17,7 @@ mod leases;
 mod liveness;
 mod overload;
 mod presence;
+mod quotas;
 mod receipts;
 mod rollbacks;
 mod silence;
@@ -137,6 +138,7 @@ pub(crate) struct Session {
     /// Why the server last turned this client away.
     rejected: Option<String>,
     space: Option<Space>,
+    overdrawn: Option<Box<sixfold_protocol::quota::Overdrawn>>,
 }
 
 impl Session {

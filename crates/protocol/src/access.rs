@@ -62,7 +62,7 @@ impl Query {
             {
                 Role::Client
             }
-            Self::Health | Self::Report(_) | Self::Frozen(..) | Self::ReadFrozen(..) => Role::ReadOnly,
+            Self::Health | Self::Report(_) | Self::Frozen(..) | Self::ReadFrozen(..) | Self::Uses(None) => Role::ReadOnly,
             Self::Greet(_)
             | Self::Testimony
             | Self::Ledger(_)
@@ -70,6 +70,7 @@ impl Query {
             | Self::Arrears(_)
             | Self::Stints { .. }
             | Self::Kept(..)
+            | Self::Uses(Some(_))
             | Self::Probe(_)
             | Self::Surrender(_) => Role::Server(ServerId(0)),
             Self::AntiEntropy

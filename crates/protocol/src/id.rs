@@ -60,7 +60,7 @@ number!(
 );
 number!(
     /// A tree whose use of room is counted apart. Project 0 has all that is in no such tree.
-    ProjectId(u32), "{}"
+    ProjectId(u16), "{}"
 );
 number!(
     /// A placement group: inodes that are always on the same set and have the same home, and would move together.

@@ -23,6 +23,7 @@ use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
 use crate::reference::{Audiences, Change, Flags, Notice, Notified};
 use crate::relay::{Offer, Question, Signed};
+use crate::quota::Overdrawn;
 use crate::snapshot::Eras;
 use crate::{
     BootId, ClientId, FRAGMENT, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId,
@@ -425,6 +426,8 @@ pub enum Reply {
     Lineage(Box<Lineage>),
     /// What the server knows of the eras. Sent before the welcome unless that is nothing, and when it changes.
     Eras(Eras),
+    /// The volume has quotas, and these projects have reached theirs.
+    Quotas(Box<Overdrawn>),
     /// The peer that this server finds much slower than the rest, if any. Sent when that changes, and to a new session if
     /// there is one.
     Lagging(Option<ServerId>),

@@ -37,7 +37,7 @@ pub struct Metadata {
 }
 
 /// When an object was written, and on whose account. Below [`Level::TAGS`] it is the default, which takes
-/// no bytes. No level has quotas yet, so projects must be 0.
+/// no bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tag {
     /// The highest level at which it has been changed. Its state and items need no later one to be read.
@@ -46,7 +46,7 @@ pub struct Tag {
     pub era: Era,
     /// The era of its first log entry. Every later snapshot has some version of it.
     pub born: Era,
-    /// The project that its room counts against.
+    /// The [project](crate::quota) that its room counts against. The state machine sets it.
     pub project: ProjectId,
 }
 

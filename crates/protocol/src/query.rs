@@ -17,6 +17,7 @@ use crate::inventory::{Page, Scope};
 use crate::ledger::{Lane, LedgerPage};
 use crate::message::{Data, Participation, Space, Surrender, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
+use crate::quota::{Overdrawn, Uses};
 use crate::salvage::{KeptCopy, Plan, Step};
 use crate::snapshot::{Cut, Eras, Frozen};
 use crate::timing::{HANGS_AFTER, OPEN_REPORTED_WITHIN};
@@ -116,6 +117,8 @@ pub enum Query {
     ReadFrozen(InodeId, Version, Want),
     /// Asks how many stripes only the snapshot of this era holds, among the next versions that were left from this era and inode on.
     Held(Era, (Era, InodeId)),
+    /// Asks what each project takes of the server's set. A server may also say which are overdrawn, for its sessions to hear.
+    Uses(Option<Box<Overdrawn>>),
     /// Asks for the recovery entry that the server has prepared on an inode.
     RecoveryEntry(InodeId),
     /// Keeps this for operators to see, in place of the client's last report.
@@ -173,6 +176,8 @@ pub enum Answer {
     Frozen(Box<Frozen>),
     /// To [`Query::Held`]: the stripes, and where to go on.
     Held(u64, Option<(Era, InodeId)>),
+    /// To [`Query::Uses`].
+    Uses(Uses),
     /// To [`Query::RecoveryEntry`].
     RecoveryEntry(Arc<LogEntry>),
     /// To [`Query::Activity`].

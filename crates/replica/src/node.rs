@@ -25,6 +25,7 @@ mod answers;
 mod clients;
 mod eras;
 mod local;
+mod quotas;
 mod voting;
 
 use std::sync::Arc;
@@ -86,6 +87,7 @@ pub(crate) struct ServerState {
     limits: PeerLimits,
     shard: Shard,
     room: Room,
+    overdrawn: Option<Box<sixfold_protocol::quota::Overdrawn>>,
     findings: Findings,
     /// The queueing delay that pongs tell of, and what they say for the home.
     queue: Duration,
@@ -129,6 +131,7 @@ impl ServerState {
             limits: PeerLimits::new(limits),
             shard: Shard::new(limits, now),
             room: Room::default(),
+            overdrawn: None,
             findings: Findings::default(),
             queue: Duration::ZERO,
             of_home: OfHome::default(),
@@ -338,6 +341,7 @@ impl ServerState {
         self.ticked_at = self.now;
         self.store.tick(self.now);
         self.end_pause_if_due()?;
+        self.announce_first_project();
         self.room.note_change();
         self.roll_call.tick(&mut context!(self));
         if self.peering.end_loss_if_synced(&self.store) {

@@ -20,14 +20,20 @@ pub(crate) async fn run(client: Client, host: ServerId, has_schedule: bool) {
     let mut unlisted = Era(0);
     loop {
         client.sleep(LOOK_EVERY).await;
-        let (set, down) = (host.set(), client.down(host.set()));
-        if set.servers().find(|server| !down.contains(server)) == Some(host)
+        let set = host.set();
+        if is_first(&client, host)
             && client.is_writable(set)
             && let Err(error) = look(&client, set, has_schedule, &mut unlisted).await
         {
             tracing::warn!(%error, "cannot look after the snapshots");
         }
     }
+}
+
+/// Whether no earlier server of its set answers.
+pub(crate) fn is_first(client: &Client, host: ServerId) -> bool {
+    let down = client.down(host.set());
+    host.set().servers().find(|server| !down.contains(server)) == Some(host)
 }
 
 async fn look(client: &Client, set: SetId, has_schedule: bool, unlisted: &mut Era) -> Result<()> {

@@ -14,6 +14,7 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::bucket_of;
+use sixfold_protocol::quota::Uses;
 use sixfold_protocol::{InodeId, unless_planted};
 
 use crate::Options;
@@ -58,6 +59,7 @@ pub(crate) struct Mark {
     /// The dead bytes in blocks that also have live fragments.
     pub stranded_bytes: u64,
     pub counts: Counts,
+    pub uses: Uses,
     /// The numbers of the rows in the queue of tombstones.
     pub queued_tombstones: Range<u64>,
     /// The key at which the scrub goes on.

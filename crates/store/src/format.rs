@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenReader, forms};
 use sixfold_protocol::{
-    FRAGMENT, STRIPE, admission, chronicle, entry, generation, id, item, ledger, level, metadata, runs,
+    FRAGMENT, STRIPE, admission, chronicle, entry, generation, id, item, ledger, level, metadata, quota, runs,
     salvage, snapshot,
 };
 
@@ -51,7 +51,8 @@ forms! {
     }
     struct Level(u16) for level::Level;
     struct Era(u32) for id::Era;
-    struct ProjectId(u32) for id::ProjectId;
+    struct ProjectId(u16) for id::ProjectId;
+    struct Use for quota::Use { 0 stripes: u64, 1 files: u64 }
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
 
     struct LogEntry for entry::LogEntry {
@@ -113,6 +114,7 @@ forms! {
         #[default] 11 format: u32, 12 number: Sparse<u64>, 13 wal_firsts: Sparse<[u64; 2]>,
         14 level: Sparse<Level>, 20 next_drive_segment: Sparse<u64>,
         21 used_numbers: Option<Vec<Range<u64>>>, 22 young_tombstones: Sparse<Vec<InodeRow>>,
+        180 uses: Sparse<Map<ProjectId, Use>>,
     }
     pub(crate) struct SegmentRow for segments::SegmentRow {
         0 number: u64, 1 live_bytes: u64, 2 length: u64, 3 drive: Option<DriveId>,

@@ -46,6 +46,7 @@ mod store;
 mod superblock;
 mod tombstones;
 mod used_numbers;
+mod uses;
 mod verify;
 mod view;
 mod wal;

@@ -14,6 +14,7 @@ use sixfold_protocol::hash::KeyedHasher;
 use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{BUCKETS, bucket_of};
+use sixfold_protocol::quota::Uses;
 
 use crate::checkpoint::{Hole, Mark};
 use crate::error::{Result, StoreError};
@@ -25,6 +26,7 @@ use crate::state::{InodeRow, Rows, State};
 use crate::storage::Storage;
 use crate::tombstones::{QueueChange, TombstoneBatch, TombstoneQueue};
 use crate::used_numbers::UsedNumbers;
+use crate::uses::Charge;
 use crate::{Aside, Options};
 
 /// For each inode that comes into the cache, this many are considered for eviction.
@@ -62,6 +64,7 @@ pub(crate) struct Replicas {
     /// By the ids under which they are kept.
     asides: BTreeMap<InodeId, Aside>,
     counts: Counts,
+    pub(crate) uses: Uses,
     /// How often any inode's committed version has changed since the store was opened.
     commits: u64,
     /// No inode that has left the cache had a later [`Cached::last_commit`].
@@ -231,6 +234,7 @@ impl Replicas {
             unsettled_changes: BTreeMap::new(),
             tombstones: TombstoneQueue::new(mark.queued_tombstones.clone(), options),
             counts: mark.counts,
+            uses: mark.uses.clone(),
             commits: 0,
             last_evicted_commit: 0,
         };
@@ -278,7 +282,9 @@ impl Replicas {
         cached.due = due;
         let state = Arc::make_mut(&mut cached.state);
         let (was_unsettled, committed) = (state.is_unsettled(), state.replica().replica_state.committed);
+        let old_charge = Charge::of(state.replica());
         change(state);
+        let charge = Charge::of(state.replica());
         cached.next_rows = state.rows();
         let aside = state.aside();
         let is_commit = state.replica().replica_state.committed != committed;
@@ -295,6 +301,7 @@ impl Replicas {
             audit.digest ^= old_digest ^ digest;
         }
         self.counts.replace(old_counts, counts);
+        old_charge.replace(charge, &mut self.uses);
         if counts.inodes > old_counts.inodes {
             self.used_numbers.add(inode);
         }

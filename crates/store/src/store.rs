@@ -583,6 +583,11 @@ impl Store {
         Space { total_bytes, free_bytes, spare_bytes, reclaiming, exhausted, holds_streams }
     }
 
+    /// What each project takes.
+    pub fn uses(&self) -> &sixfold_protocol::quota::Uses {
+        &self.replicas.uses
+    }
+
     /// Whether anything at all may be logged: not if the reserve is nearly gone, or the disk lags far behind.
     pub fn has_room(&self) -> bool {
         self.unclaimed().is_above_floor()
@@ -807,6 +812,7 @@ impl Store {
             next_drive_segment: self.drives.next_segment(),
             stranded_bytes: self.repacker.stranded_bytes(),
             counts: self.replicas.counts(),
+            uses: self.uses().clone(),
             used_numbers: Some(self.replicas.used_numbers()),
             queued_tombstones: tombstones.rows.clone(),
             scrub_cursor: self.scrubber.cursor_to_save(),

@@ -205,6 +205,9 @@ impl Write {
             let (ends, rewritten) =
                 (inode.need(ragged_ends(start..end)), inode.count_allocated(touched.clone()));
             let stripes = attrs.stripes.saturating_add(touched.end - touched.start - ends.and(rewritten)?);
+            if stripes > attrs.stripes && !matches!(room, Growth::Slight) {
+                inode.check_quota()?;
+            }
             inode.overwrite(start, self.data.clone());
             store_contents(inode, Attrs { stripes, mode, ..attrs }, attrs.size.max(end));
         }
@@ -295,7 +298,10 @@ impl SetAttrs {
         inode.wait_for_own_names()?;
         let mut attrs = inode.attrs()?;
         if let Some(size) = self.size {
-            inode.file()?;
+            // Stores through a mapping cannot be refused, so a file gets no room for them.
+            if size > inode.file()?.size {
+                inode.check_quota()?;
+            }
             attrs = zero(inode, checked_size(size)?..u64::MAX, attrs)?;
             attrs = store_contents(inode, attrs, size);
         }
@@ -392,6 +398,9 @@ impl Operation for Allocate {
         let attrs = inode.file()?;
         let mut attrs = Attrs { mode: inode.permission()?.mode_after_write()?, ..attrs };
         let end = checked_size(self.bytes.end)?;
+        if !self.zero || !self.keep_size && end > attrs.size {
+            inode.check_quota()?;
+        }
         if self.zero {
             attrs = zero(inode, self.bytes.clone(), attrs)?;
         } else {

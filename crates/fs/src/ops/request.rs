@@ -8,6 +8,7 @@ use sixfold_log::{CommittedView, Object, Outline, Properties, Reads, StateMachin
 use sixfold_protocol::access::Role;
 use sixfold_protocol::admission::Dependencies;
 use sixfold_protocol::audit::Debts;
+use sixfold_protocol::id::ProjectId;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
@@ -20,6 +21,7 @@ use super::earlier::Earlier;
 use super::file_lock::check_tokens;
 use super::lulls::note_try;
 use super::pages::wait_for_pages;
+use super::quotas::check_project;
 use super::turns::{Pass, check_pass, enter, wait_for_refill};
 use super::{
     Edit, Made, Op, OpForm, Operation, Output, Resolve, Stat, StatPermissions, StatToRead, Step, View,
@@ -62,6 +64,8 @@ pub struct Request {
     pub is_early: bool,
     /// It is a step of this mount's errand.
     pub author: Option<ClientId>,
+    /// A directory refuses to change a name unless it is in this project.
+    pub project: Option<ProjectId>,
     /// It is the anchor's vote in an errand, and gives this if it succeeds.
     #[serde(skip)]
     pub(crate) answer: Option<Box<Made>>,
@@ -86,7 +90,7 @@ sixfold_format::forms! {
         5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>,
         6 debts: sixfold_format::Sparse<sixfold_format::Set<(wire::forms::SetId, wire::forms::OpId)>>,
         7 author: Option<wire::forms::ClientId>, 21 pass: Option<forms::Pass>, 170 wants_receipt: sixfold_format::Sparse<bool>,
-        171 is_early: sixfold_format::Sparse<bool>;
+        171 is_early: sixfold_format::Sparse<bool>, 180 project: Option<wire::forms::ProjectId>;
         without answer, is_guarded, earlier, extra_waits, held_up_at
     }
 }
@@ -108,6 +112,7 @@ impl Request {
             wants_receipt: false,
             is_early: false,
             author: None,
+            project: None,
             answer: None,
             is_guarded: false,
             earlier: None,
@@ -139,6 +144,7 @@ impl Request {
             wants_receipt,
             is_early: _,
             author,
+            project: _,
             answer: _,
             is_guarded: _,
             earlier: _,
@@ -161,6 +167,8 @@ impl Request {
                     | Op::KeepReplies(_)
                     | Op::FindReply(_)
                     | Op::ReadCatalog(_)
+                    | Op::ReadQuotas(_)
+                    | Op::EditQuotas(_)
                     | Op::KeepTokens(_)
                     | Op::FindToken(_)
             )
@@ -201,6 +209,7 @@ impl Request {
         if self.op.begins_change() {
             object.check_admitted(self.is_early)?;
         }
+        check_project(object.state(), &self.op, self.project)?;
         // A change that waits here keeps its mount from serving pages, which a cut may need. So the refusal comes first.
         let next_phase = check_pass(object, &self.op, self.pass)?;
         wait_for_pages(object, &self.op, &mut self.held_up_at, self.may_pause)?;

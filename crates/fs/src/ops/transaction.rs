@@ -58,6 +58,7 @@ pub struct Conditions {
 pub struct Heritage {
     pub group: Option<u32>,
     pub list: Option<AccessList>,
+    pub project: sixfold_protocol::id::ProjectId,
 }
 
 impl Operation for Vote {
@@ -174,7 +175,7 @@ impl Vote {
             unless_planted!(inode.permission()?.ownership()?, "sticky-bit-without-the-owner");
         }
         if let Some(heritage) = heritage
-            && *heritage != inode.permission()?.heritage()
+            && *heritage != inode.permission()?.heritage(inode.attrs()?.project)
         {
             return refuse(Conflict::GroupChanged);
         }

@@ -81,7 +81,7 @@ pub(super) async fn make(client: &Client, era: Era, pause: Duration) -> Result<(
 }
 
 /// Asks all these servers, and waits only until `enough` have been able to answer.
-pub(super) async fn ask_until(
+pub(crate) async fn ask_until(
     client: &Client,
     servers: impl Iterator<Item = ServerId>,
     query: Query,

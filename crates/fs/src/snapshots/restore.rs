@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use sixfold_protocol::id::Era;
+use sixfold_protocol::id::{Era, ProjectId};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
 use super::Reader;
@@ -36,8 +36,8 @@ struct Restore<'a> {
     client: &'a Client,
     reader: &'a Reader,
     era: Era,
-    /// The copy of each file that has several names.
-    linked: Mutex<BTreeMap<InodeId, InodeId>>,
+    /// The copy of each file that has several names, in each project.
+    linked: Mutex<BTreeMap<(InodeId, ProjectId), InodeId>>,
     done: Mutex<Restored>,
 }
 
@@ -83,14 +83,15 @@ impl Restore<'_> {
         }
         let access = reader.access(*era, old).await?;
         let has_links = !old.is_directory() && access.attrs.links > 1;
-        let twin = self.linked.lock().get(&old).copied();
+        let key = (old, client.project_of(dir).await?);
+        let twin = self.linked.lock().get(&key).copied();
         let draft = Name::from(format!(".sixfold-restore-{:016x}", client.draw()));
         let new = match twin {
             Some(twin) => twin,
             None => self.make(old, &access, dir, draft.clone()).await?,
         };
         // Another name of the file may have been copied meanwhile.
-        let first = if has_links { *self.linked.lock().entry(old).or_insert(new) } else { new };
+        let first = if has_links { *self.linked.lock().entry(key).or_insert(new) } else { new };
         let named = match twin.is_some() || first != new {
             true => client.link(first, dir, name).await.map(drop),
             false => client.rename(dir, draft.clone(), dir, name, Rename::NoReplace).await,

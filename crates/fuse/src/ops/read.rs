@@ -60,8 +60,8 @@ impl Mount {
         Ok(self.client.read_link(inode).await?)
     }
 
-    pub(crate) async fn space(self: Arc<Self>, thread: u32) -> Result<Capacity> {
+    pub(crate) async fn space(self: Arc<Self>, inode: InodeId, thread: u32) -> Result<Capacity> {
         self.note_statfs(thread).await;
-        Ok(self.client.space().await?)
+        Ok(sixfold_fs::quotas::space_at(&self.client, inode).await?)
     }
 }

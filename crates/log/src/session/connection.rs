@@ -157,6 +157,7 @@ impl Sessions {
                 self.note_change(server.set(), now);
             }
             Reply::HandsOver(heirs) => (session.heirs, self.changed) = (heirs, true),
+            Reply::Quotas(overdrawn) => session.overdrawn = Some(overdrawn),
             Reply::Eras(eras) => session.era = eras.newest,
             Reply::Lagging(peer) => {
                 session.lagging = peer;

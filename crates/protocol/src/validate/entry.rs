@@ -7,10 +7,9 @@ use super::{
     count, ensure, range, sets,
 };
 use crate::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy};
-use crate::id::ProjectId;
 use crate::item::Key;
 use crate::level::Level;
-use crate::metadata::{Metadata, Tag};
+use crate::metadata::Metadata;
 use crate::runs::Runs;
 use crate::unless_planted;
 use crate::wire::{self, MESSAGE_BYTES_MAX};
@@ -78,9 +77,7 @@ pub(super) fn entry<P: Payloads>(
 
 /// Returns the highest `seq` that the metadata names. The state machine answers for all but the low-water mark.
 pub(super) fn metadata<P: Payloads>(metadata: &Metadata) -> Result<u64, Invalid> {
-    let level = metadata.tag.level.clamp(Level::FIRST, Level::NEWEST);
-    let allowed = Tag { level, project: ProjectId(0), ..metadata.tag };
-    ensure(metadata.tag == allowed, "a tag has what no level allows")?;
+    ensure((Level::FIRST..=Level::NEWEST).contains(&metadata.tag.level), "a tag has what no level allows")?;
     Ok(P::check_state(metadata)?.max(metadata.low_water_mark))
 }
 

@@ -29,6 +29,7 @@ const SIGNATURE_BYTES_MAX: usize = 4096;
 pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
     match reply {
         Reply::Welcome
+        | Reply::Quotas(_)
         | Reply::Evicted
         | Reply::Receiving
         | Reply::Referenced(_)
@@ -182,7 +183,7 @@ fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
             slowest.is_none_or(|(peer, lag)| peer.set() == set && lag <= LAG_MAX),
             "a peer's lag is impossible",
         ),
-        Answer::Testimony(_) | Answer::Held(..) => Ok(()),
+        Answer::Testimony(_) | Answer::Held(..) | Answer::Uses(_) => Ok(()),
         Answer::Debts(debts) => count("the number of debts", debts.len(), PAGE_RECEIPTS_MAX),
         Answer::Arrears(Arrears { lacked, forgiven, is_mending: _ }) => {
             count("the number of debts", lacked.len() + forgiven.len(), PAGE_RECEIPTS_MAX)

@@ -327,7 +327,7 @@ fn query(set: SetId, query: &Query) -> Checked {
         }
         Query::Eras(told) => eras(told),
         Query::Cut(_, Cut::Announce(pause)) => ensure(*pause <= PAUSE_MAX, "a cut's pause is too long"),
-        Query::Cut(_, Cut::Close | Cut::Open) | Query::Held(..) => Ok(()),
+        Query::Cut(_, Cut::Close | Cut::Open) | Query::Held(..) | Query::Uses(_) => Ok(()),
         Query::RecoveryEntry(inode)
         | Query::Claims(inode)
         | Query::Frozen(inode, _)

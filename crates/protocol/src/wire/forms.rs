@@ -11,7 +11,7 @@ use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenRead
 
 use crate::{
     FRAGMENT, STRIPE, activity, admission, audit, chronicle, entry, error, generation, histogram, id,
-    inventory, item, ledger, level, message, metadata, progress, query, read_lease, reference, relay, runs,
+    inventory, item, ledger, level, message, metadata, progress, query, quota, read_lease, reference, relay, runs,
     salvage, snapshot, time,
 };
 
@@ -114,7 +114,7 @@ forms! {
             6 queue: Duration, 7 vouches_for: Duration, 8 lacks_peers: Sparse<bool>, 9 progress: Option<Progress>,
             10 home_queue: Option<Duration>, 11 missed: Sparse<Duration>,
         },
-        180 Eras(0 eras: Eras),
+        180 Eras(0 eras: Eras), 181 Quotas(0 overdrawn: Box<Overdrawn>),
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
         8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>), 11 Lagging(0 peer: Option<ServerId>),
@@ -161,7 +161,7 @@ forms! {
         32 KeepCopy(0 order: u64), 33 Admit,
         180 Eras(0 eras: Eras), 181 Cut(0 era: Era, 1 step: Cut), 182 Frozen(0 inode: InodeId, 1 era: Era),
         183 ReadFrozen(0 inode: InodeId, 1 version: Version, 2 want: Want), 184 Held(0 era: Era, 1 from: (Era, InodeId)),
-        185 Kept(0 inode: InodeId, 1 era: Era),
+        185 Kept(0 inode: InodeId, 1 era: Era), 186 Uses(0 told: Option<Box<Overdrawn>>),
         13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
     struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }
@@ -177,6 +177,7 @@ forms! {
         7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
         9 Claims(0 claims: Vec<Claim>), 10 Done, 11 Unable,
         180 Eras(0 eras: Eras), 181 Frozen(0 frozen: Box<Frozen>), 182 Held(0 stripes: u64, 1 next: Option<(Era, InodeId)>),
+        183 Uses(0 uses: Map<ProjectId, Use>),
         20 Testimony(0 testimony: Box<Testimony>), 21 Ledger(0 page: LedgerPage), 22 Debts(0 debts: Vec<OpId>),
         23 Arrears(0 arrears: Arrears), 24 Stints(0 stints: Vec<Stint>), 32 KeptCopy(0 outcome: KeptCopy),
         12 Probed {
@@ -191,6 +192,8 @@ forms! {
         14 missed: Option<Vec<ClientId>>, 15 has_history: Sparse<bool>,
     }
     struct Eras for snapshot::Eras { 0 newest: Era, 1 decided: Era, 2 live: Set<Era> }
+    struct Use for quota::Use { 0 stripes: u64, 1 files: u64 }
+    struct Overdrawn for quota::Overdrawn { 0 edition: u64, 1 bytes: Set<ProjectId>, 2 files: Set<ProjectId> }
     enum Cut for snapshot::Cut { 0 Announce(0 pause: Duration), 1 Close, 2 Open }
     enum Frozen for snapshot::Frozen {
         0 Dead, 1 Lost, 2 Unsettled,
@@ -233,7 +236,7 @@ forms! {
     pub struct Level(u16) for level::Level;
     struct Release for level::Release { 0 number: ReleaseNumber, 1 level: Level }
     struct ReleaseNumber for level::ReleaseNumber { 0 major: u16, 1 minor: u16, 2 patch: u16 }
-    struct ProjectId(u32) for id::ProjectId;
+    pub struct ProjectId(u16) for id::ProjectId;
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
     struct Change for entry::Change<FRAGMENT> {
         0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,

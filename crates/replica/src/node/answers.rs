@@ -48,6 +48,7 @@ impl ServerState {
             Query::ReadFrozen(inode, at, want) => {
                 return self.shard.reads.read_frozen(&mut context!(self), link, serial, inode, at, want);
             }
+            Query::Uses(told) => self.handle_uses(told),
             Query::Health => Answer::Health(Box::new(self.health())),
             Query::Activity => {
                 let health = self.health();

@@ -75,6 +75,7 @@ impl ServerState {
                 self.outbox.reply(link, Reply::Lagging(self.findings.reported));
             }
             self.send_eras(link);
+            self.send_overdrawn(link);
             self.outbox.reply(link, Reply::Welcome);
         }
     }

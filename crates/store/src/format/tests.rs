@@ -185,6 +185,7 @@ fn inode_row() -> InodeRow {
 
 fn list_rows(listing: &mut Listing) {
     let mark = Mark {
+        uses: Default::default(),
         start: Start { file: true, number: 1 },
         serial: 2,
         extent_store_end: 3,
@@ -210,6 +211,8 @@ fn list_rows(listing: &mut Listing) {
         ..Mark::default()
     };
     listing.value::<format::Mark>("mark", &mark);
+    let uses = [(ProjectId(1), sixfold_protocol::quota::Use { stripes: 2, files: 3 })].into();
+    listing.value::<format::Mark>("mark with projects", &Mark { uses, ..Mark::default() });
     listing.value::<format::Mark>("mark with drives", &Mark { next_drive_segment: 1, ..Mark::default() });
     let used_numbers = Some(vec![1..2, 3..4]);
     listing.value::<format::Mark>("mark with numbers", &Mark { used_numbers, ..Mark::default() });

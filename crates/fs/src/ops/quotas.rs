@@ -1,0 +1,198 @@
+//! The list of quotas, which is an item of set 0's counter, and what a project means to an inode.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::Deserialize;
+use sixfold_log::{COPY_BYTES, Growth, Properties};
+use sixfold_protocol::id::ProjectId;
+use sixfold_protocol::quota::PROJECTS_MAX;
+use sixfold_protocol::read_lease::Part;
+use sixfold_protocol::validate::{Checked, Sender};
+use sixfold_protocol::{InodeId, wire};
+
+use super::{Op, Operation, Step, View};
+use crate::Error;
+use crate::inode::{Attrs, InodeState, Life};
+use crate::item::Family;
+
+/// A limit that nothing reaches.
+pub const UNLIMITED: u64 = u64::MAX;
+/// A quota counts against so many of those around it. A faulty client can make them a loop.
+const NESTING_MAX: usize = 32;
+
+/// All the quotas.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Quotas {
+    /// Counts the changes of the list.
+    pub edition: u64,
+    /// The id that was given out last. They go round, since a file that is open may outlive its project.
+    pub latest: ProjectId,
+    pub projects: BTreeMap<ProjectId, Project>,
+}
+
+/// A tree that has a quota.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Project {
+    pub top: InodeId,
+    /// The project around it.
+    pub parent: ProjectId,
+    /// The limits, which cover the projects within it too.
+    pub bytes: u64,
+    pub files: u64,
+    pub stage: Stage,
+}
+
+/// Which project the inodes of a project's tree have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Stage {
+    /// They are being given this one.
+    Counting,
+    Counted,
+    /// They are being given its parent, and its limits count no more.
+    Ending,
+}
+
+impl Quotas {
+    /// The project whose top this is.
+    pub fn at(&self, top: InodeId) -> Option<(ProjectId, Project)> {
+        self.projects.iter().find(|(_, project)| project.top == top).map(|(id, project)| (*id, *project))
+    }
+
+    /// A project, and those around it.
+    pub fn around(&self, id: ProjectId) -> impl Iterator<Item = (ProjectId, Project)> {
+        let find = |id| Some((id, *self.projects.get(&id)?));
+        std::iter::successors(find(id), move |(_, project)| find(project.parent)).take(NESTING_MAX)
+    }
+
+    fn of(inode: &mut View) -> Step<Self> {
+        if inode.id() != InodeId::VOLUME {
+            return Err(Error::Invalid.into());
+        }
+        let key = Family::Quotas.key(&[]);
+        Ok(inode.item(&key)?.map(|value| inode.decode(&key, &value)).transpose()?.unwrap_or_default())
+    }
+
+    fn add(&mut self, top: InodeId, parent: ProjectId) -> Result<ProjectId, Error> {
+        let mut ids = (1..=u16::MAX).map(|step| ProjectId(self.latest.0.wrapping_add(step)));
+        let free = ids.find(|id| *id != ProjectId(0) && !self.projects.contains_key(id));
+        self.latest = free.filter(|_| self.projects.len() < PROJECTS_MAX).ok_or(Error::TooManyLinks)?;
+        let project = Project { top, parent, bytes: UNLIMITED, files: UNLIMITED, stage: Stage::Counting };
+        self.projects.insert(self.latest, project);
+        Ok(self.latest)
+    }
+
+    fn edit(&mut self, edit: EditQuotas) -> Result<(), Error> {
+        match edit {
+            EditQuotas::Limit { top, parent, bytes, files } => {
+                let id = self.at(top).map_or_else(|| self.add(top, parent), |(id, _)| Ok(id))?;
+                self.projects.entry(id).and_modify(|it| {
+                    (it.bytes, it.files) = (bytes.unwrap_or(it.bytes), files.unwrap_or(it.files));
+                    it.stage = if it.stage == Stage::Ending { Stage::Counting } else { it.stage };
+                });
+            }
+            EditQuotas::Adopt { id, parent } => _ = self.projects.entry(id).and_modify(|it| it.parent = parent),
+            EditQuotas::Advance { id, from, to } => {
+                let Some(project) = self.projects.get_mut(&id).filter(|it| it.stage == from) else { return Ok(()) };
+                match (to, project.parent) {
+                    (Some(stage @ Stage::Ending), _) => {
+                        *project = Project { bytes: UNLIMITED, files: UNLIMITED, stage, ..*project }
+                    }
+                    (Some(stage), _) => project.stage = stage,
+                    (None, parent) => {
+                        self.projects.remove(&id);
+                        self.projects.values_mut().filter(|it| it.parent == id).for_each(|it| it.parent = parent);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Gives the encoded [`Quotas`].
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct ReadQuotas;
+
+impl Operation for ReadQuotas {
+    type Output = Bytes;
+    const PROPERTIES: Properties = super::ReadCatalog::PROPERTIES;
+    no_limits!();
+
+    fn apply(&self, inode: &mut View) -> Step<Bytes> {
+        Ok(wire::encode(&Quotas::of(inode)?).into())
+    }
+}
+
+/// Changes the [`Quotas`], and gives them encoded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum EditQuotas {
+    /// Sets the limits that are given. If the directory has no project, it gets one within `parent`.
+    Limit { top: InodeId, parent: ProjectId, bytes: Option<u64>, files: Option<u64> },
+    /// Takes a project that is at the stage `from` to another, or off the list.
+    Advance { id: ProjectId, from: Stage, to: Option<Stage> },
+    /// Notes that a project lies within another.
+    Adopt { id: ProjectId, parent: ProjectId },
+}
+
+impl Operation for EditQuotas {
+    type Output = Bytes;
+    const PROPERTIES: Properties =
+        Properties { prefers_home: true, waits_for_room: true, reply_bytes: COPY_BYTES, ..Properties::IDEMPOTENT_WRITE };
+
+    fn validate(&self, _: Sender) -> Checked {
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Bytes> {
+        let old = Quotas::of(inode)?;
+        let mut new = old.clone();
+        new.edit(*self)?;
+        if new != old {
+            inode.check_room(Growth::Slight)?;
+            new.edition = old.edition.wrapping_add(1);
+            inode.store_item(Family::Quotas.key(&[]), Some(wire::encode(&new).into()));
+        }
+        Ok(wire::encode(&new).into())
+    }
+}
+
+/// Gives an inode a project. Backups go by the ctime, so that stays.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Label(pub ProjectId);
+
+impl Operation for Label {
+    type Output = ();
+    const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
+    no_limits!(0);
+
+    fn changes(&self) -> Vec<Part> {
+        vec![Part::Stable]
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        let attrs = inode.attrs()?;
+        if attrs.project != self.0 {
+            // A listing that follows must show all that has come in under the old project.
+            inode.wait_under_pause(|edit| edit.name().is_some())?;
+            inode.check_room(Growth::Slight)?;
+            inode.state_mut().life = Life::Alive(Attrs { project: self.0, ..attrs });
+            inode.state_mut().permissions_changed_after = Some(inode.seq());
+        }
+        Ok(())
+    }
+}
+
+impl View<'_, '_> {
+    /// Fails if the inode's project may get no more data.
+    pub(super) fn check_quota(&self) -> Step<()> {
+        if self.is_overdrawn(self.attrs()?.project) { Err(Error::QuotaExceeded.into()) } else { Ok(()) }
+    }
+}
+
+/// Fails if an operation would change a name in a directory of another project than the `expected`.
+pub(super) fn check_project(state: &InodeState, op: &Op, expected: Option<ProjectId>) -> Result<(), Error> {
+    let (Some(expected), Op::Vote(vote)) = (expected, op) else { return Ok(()) };
+    let sets_name = vote.intent.edits.iter().any(|edit| edit.name().is_some());
+    if sets_name && state.attrs().is_some_and(|it| it.project != expected) { Err(Error::OtherProject) } else { Ok(()) }
+}

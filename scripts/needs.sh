@@ -46,10 +46,13 @@ need_test_programs() {
   # Each is a program, with its Debian package if that has another name.
   for pair in dpkg-deb:dpkg eu-stack:elfutils fio fusermount3:fuse3 git ip:iproute2 make mkfs.ext4:e2fsprogs mkfs.xfs:xfsprogs mount \
     prometheus ps:procps python3 rpmbuild:rpm rsync script:bsdutils setfacl:acl setfattr:attr sqlite3 strace strip:binutils tmux \
-    unshare:util-linux useradd:passwd xz:xz-utils; do
+    unshare:util-linux useradd:passwd xz:xz-utils nfs-cp:libnfs-utils smbclient; do
     has "${pair%:*}" || missing+=("${pair#*:}")
   done
   [ ${#missing[@]} = 0 ] || install_packages "${missing[@]}"
+  # Where these get installed, Debian also starts them.
+  need smbd samba samba-vfs-modules
+  need ganesha.nfsd nfs-ganesha nfs-ganesha-vfs
   # Until Debian 13, it came with Prometheus.
   need promtool promtool
 }

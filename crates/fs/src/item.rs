@@ -17,6 +17,8 @@ pub type Name = Bytes;
 pub const NAME_BYTES_MAX: usize = 255;
 /// The most bytes in an extended attribute's value.
 pub const XATTR_BYTES_MAX: usize = 64 << 10;
+/// The extended attribute in which Samba keeps Windows' permissions. As on a local disk, anybody may read it and only root set it.
+pub const NTACL: &[u8] = b"security.NTACL";
 /// The most bytes in a symlink's target.
 pub const TARGET_BYTES_MAX: usize = 4095;
 

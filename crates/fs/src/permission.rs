@@ -12,6 +12,7 @@ use std::ops::{BitOr, Range};
 use crate::access_list::{Grants, Lists, digest};
 use crate::identity::{Capability, Identity, Permissions, Privileges, Vouch};
 use crate::inode::{Attrs, Kind};
+use crate::item::NTACL;
 use crate::ops::{Heritage, SetAttrs, SetTime};
 use crate::{Error, Result};
 
@@ -208,7 +209,10 @@ impl Check<'_> {
 
     /// Whether the caller may read or write the extended attribute called `name`.
     pub(crate) fn xattr(self, name: &[u8], rights: Rights) -> Result<()> {
-        if name.starts_with(b"trusted.") {
+        if name == NTACL && rights != Rights::WRITE {
+            return Ok(());
+        }
+        if name.starts_with(b"trusted.") || name == NTACL {
             let refusal = if rights == Rights::WRITE { Error::NotPermitted } else { Error::NoXattr };
             return self.demand(self.has_globally(Capability::SysAdmin), refusal);
         }

@@ -4,13 +4,14 @@
 
 mod naming;
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::INodeNo;
 use parking_lot::{Mutex, MutexGuard};
 use sixfold_fs::pointer::Stamp;
-use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::hash::{HashMap, KeyedHasher};
 use sixfold_protocol::{InodeId, WallTime};
 
 use self::naming::Naming;
@@ -77,7 +78,8 @@ impl Nodes {
     /// The kernel has the root from the start.
     pub(crate) fn new(top: InodeId) -> Self {
         let root = NodeRecord { lookups: u64::MAX, ..NodeRecord::new(top, INodeNo::ROOT, Naming::Root) };
-        let mut table = NodeTable::default();
+        // A file handle may have the number of another mount's alias.
+        let mut table = NodeTable { aliases_made: KeyedHasher::default().hash_one(top) >> 16, ..NodeTable::default() };
         table.by_inode.insert(top, vec![root]);
         table.aliases.insert(INodeNo::ROOT, top);
         Self { top, table: Mutex::new(table) }

@@ -16,6 +16,7 @@ use sixfold_fs::inode::{FileLock, Kind};
 
 use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
+use crate::exports::is_for_handle;
 use crate::fd_keeper::{MAY_PASS, Question};
 use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
@@ -67,6 +68,9 @@ impl Filesystem for Requests {
             return self.lookup_frozen(request, dir, name, reply);
         }
         let caller = Requester::of(request);
+        if is_for_handle(name) {
+            return self.on_name("lookup", request, (dir, name), reply, |at| self.mount.clone().lookup_handle(at, caller.thread));
+        }
         if is_folder(dir, name) {
             return self.on_name("lookup", request, (dir, name), reply, |at| or_folder(self.mount.clone().lookup(at, caller)));
         }

@@ -14,10 +14,11 @@ use fuser::{
     ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen, ReplyXattr, Request, Whence,
 };
 use futures::FutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use sixfold_fs::access_list::Access;
 use sixfold_fs::inode::{Attrs, Kind};
-use sixfold_fs::item::{DirEntry, NAME_BYTES_MAX, Name};
+use sixfold_fs::item::{DirEntry, NAME_BYTES_MAX, NTACL, Name};
 use sixfold_fs::ops::{GetXattr, ListXattrs, Listed, ReadLink};
 use sixfold_fs::snapshots::{Reader, catalog};
 use sixfold_fs::{Client, Error, Rights};
@@ -147,10 +148,11 @@ impl Mount {
             return Ok(encode_list(access.list(kind).ok_or(Errno::ENODATA)?));
         }
         let name = supported(name)?;
-        if self.squashes_root && !name.starts_with(USER) {
+        if name.starts_with(USER) {
+            self.allowed(number, caller, Rights::READ).await?;
+        } else if self.squashes_root && name != NTACL {
             return Err(Errno::ENODATA.into());
         }
-        self.allowed(number, caller, Rights::READ).await?;
         Ok(reader.apply(era, inode, GetXattr(name)).await?)
     }
 
@@ -162,7 +164,13 @@ impl Mount {
         };
         if dir == FOLDER {
             let mut lines = dots(InodeId(FOLDER.0), self.nodes.top, after);
-            for snapshot in catalog(&self.client).await?.snapshots {
+            let (top, all) = (self.nodes.top, catalog(&self.client).await?.snapshots);
+            // A subfolder is not in the snapshots from before it was made.
+            let lacks_top = async |era| {
+                top != InodeId::ROOT && self.snapshots.reader.access(era, top).await.is_err_and(|it| it == Error::Gone(top))
+            };
+            let lacking = join_all(Vec::from_iter(all.iter().map(|it| lacks_top(it.era)))).await;
+            for (snapshot, _) in all.into_iter().zip(lacking).filter(|(_, lacks)| !lacks) {
                 let (position, top) =
                     (u64::from(snapshot.era.0) + 3, number_of(snapshot.era, self.nodes.top));
                 lines.extend(

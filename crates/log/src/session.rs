@@ -138,7 +138,7 @@ pub(crate) struct Session {
     /// Why the server last turned this client away.
     rejected: Option<String>,
     space: Option<Space>,
-    overdrawn: Option<Box<sixfold_protocol::quota::Overdrawn>>,
+    overdrawn: Option<Box<sixfold_protocol::project::Overdrawn>>,
 }
 
 impl Session {

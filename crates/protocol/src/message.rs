@@ -23,7 +23,7 @@ use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
 use crate::reference::{Audiences, Change, Flags, Notice, Notified};
 use crate::relay::{Offer, Question, Signed};
-use crate::quota::Overdrawn;
+use crate::project::Overdrawn;
 use crate::snapshot::Eras;
 use crate::{
     BootId, ClientId, FRAGMENT, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId,

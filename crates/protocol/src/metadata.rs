@@ -46,7 +46,7 @@ pub struct Tag {
     pub era: Era,
     /// The era of its first log entry. Every later snapshot has some version of it.
     pub born: Era,
-    /// The [project](crate::quota) that its room counts against. The state machine sets it.
+    /// The [project](crate::project) that its room counts against. The state machine sets it.
     pub project: ProjectId,
 }
 

@@ -17,7 +17,7 @@ use crate::inventory::{Page, Scope};
 use crate::ledger::{Lane, LedgerPage};
 use crate::message::{Data, Participation, Space, Surrender, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
-use crate::quota::{Overdrawn, Uses};
+use crate::project::{Overdrawn, Uses};
 use crate::salvage::{KeptCopy, Plan, Step};
 use crate::snapshot::{Cut, Eras, Frozen};
 use crate::timing::{HANGS_AFTER, OPEN_REPORTED_WITHIN};

@@ -87,7 +87,7 @@ pub(crate) struct ServerState {
     limits: PeerLimits,
     shard: Shard,
     room: Room,
-    overdrawn: Option<Box<sixfold_protocol::quota::Overdrawn>>,
+    overdrawn: Option<Box<sixfold_protocol::project::Overdrawn>>,
     findings: Findings,
     /// The queueing delay that pongs tell of, and what they say for the home.
     queue: Duration,

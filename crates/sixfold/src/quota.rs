@@ -12,7 +12,7 @@ use serde::Serialize;
 use sixfold_fs::quotas::{Order, Report, Stage, UNLIMITED};
 use sixfold_fuse::order_quota;
 use sixfold_protocol::id::ProjectId;
-use sixfold_protocol::quota::PROJECTS_MAX;
+use sixfold_protocol::project::PROJECTS_MAX;
 
 use crate::process::{Progress, report};
 use crate::words::{printable, size};

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenReader, forms};
 use sixfold_protocol::{
-    FRAGMENT, STRIPE, admission, chronicle, entry, generation, id, item, ledger, level, metadata, quota, runs,
+    FRAGMENT, STRIPE, admission, chronicle, entry, generation, id, item, ledger, level, metadata, project, runs,
     salvage, snapshot,
 };
 
@@ -52,7 +52,7 @@ forms! {
     struct Level(u16) for level::Level;
     struct Era(u32) for id::Era;
     struct ProjectId(u16) for id::ProjectId;
-    struct Use for quota::Use { 0 stripes: u64, 1 files: u64 }
+    struct Use for project::Use { 0 stripes: u64, 1 files: u64 }
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
 
     struct LogEntry for entry::LogEntry {

@@ -584,7 +584,7 @@ impl Store {
     }
 
     /// What each project takes.
-    pub fn uses(&self) -> &sixfold_protocol::quota::Uses {
+    pub fn uses(&self) -> &sixfold_protocol::project::Uses {
         &self.replicas.uses
     }
 

@@ -1,9 +1,9 @@
-//! What each [project](sixfold_protocol::quota) takes. The sums follow every change of an inode and are saved with each
+//! What each [project](sixfold_protocol::project) takes. The sums follow every change of an inode and are saved with each
 //! checkpoint, so they survive a crash and heal with the data.
 
 use sixfold_protocol::id::ProjectId;
 use sixfold_protocol::metadata::Life;
-use sixfold_protocol::quota::{Use, Uses};
+use sixfold_protocol::project::{Use, Uses};
 
 use crate::Replica;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::id::ProjectId;
-use sixfold_protocol::quota::{Measure, QUOTA_NEWS_WITHIN};
+use sixfold_protocol::project::{Measure, QUOTA_NEWS_WITHIN};
 
 use crate::item::Name;
 use crate::ops::StatPermissions;

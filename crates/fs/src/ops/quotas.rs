@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_log::{COPY_BYTES, Growth, Properties};
 use sixfold_protocol::id::ProjectId;
-use sixfold_protocol::quota::PROJECTS_MAX;
+use sixfold_protocol::project::PROJECTS_MAX;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::validate::{Checked, Sender};
 use sixfold_protocol::{InodeId, wire};

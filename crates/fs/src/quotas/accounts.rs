@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use sixfold_protocol::id::ProjectId;
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::quota::{Overdrawn, Use, Uses};
+use sixfold_protocol::project::{Overdrawn, Use, Uses};
 use sixfold_protocol::{LogError, READ_QUORUM, STRIPE, SetId};
 
 use super::{Quotas, UNLIMITED};

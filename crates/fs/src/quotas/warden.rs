@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::{RemoteHandle, join_all};
 use sixfold_protocol::SetId;
 use sixfold_protocol::id::ProjectId;
-use sixfold_protocol::quota::{Overdrawn, QUOTA_NEWS_WITHIN, Uses};
+use sixfold_protocol::project::{Overdrawn, QUOTA_NEWS_WITHIN, Uses};
 
 use super::accounts::{Accounts, uses_of};
 use super::labels::relabel;

@@ -31,6 +31,8 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     // Without this, `syncfs` does not wait for stores into mappings.
     .union(InitFlags::FUSE_HAS_SYNCFS)
+    // Without this, a file handle ends with the kernel's node.
+    .union(InitFlags::FUSE_EXPORT_SUPPORT)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
 
 /// The most pages of a caller's memory that one request holds. Linux has had the setting since 6.13.

@@ -126,6 +126,33 @@ impl NodeTable {
         (number, is_moving)
     }
 
+    /// Counts the lookup of a node that the kernel reaches by a [handle](crate::exports), and has yet to find a name for.
+    pub(crate) fn enter_unnamed(&mut self, inode: InodeId, number: Option<INodeNo>, parent: InodeId) -> INodeNo {
+        let naming = Naming::new(inode, &Place { dir: parent, node: INodeNo(parent.0), name: Name::new() });
+        let number = match number.or(self.of(inode).iter().find(|it| !it.is_retired).map(|it| it.number)) {
+            Some(number) if self.get(number).is_some() => number,
+            Some(number) => {
+                self.by_inode.entry(inode).or_default().push(NodeRecord::new(inode, number, naming));
+                number
+            }
+            None => self.add(inode, naming),
+        };
+        if number != INodeNo::ROOT {
+            self.enter_again(number);
+        }
+        number
+    }
+
+    /// The same for the directory above such a node. The kernel looks the node's name up there next.
+    pub(crate) fn enter_above(&mut self, below: INodeNo, inode: InodeId, parent: InodeId) -> INodeNo {
+        let node = self.enter_unnamed(inode, None, parent);
+        self.unlist(below);
+        if let Some(dir) = self.directory_mut(below) {
+            (dir.place, dir.moving_to) = (Place { dir: inode, node, name: Name::new() }, None);
+        }
+        node
+    }
+
     /// Notes that the kernel has a directory's node at this place for certain.
     fn put(&mut self, number: INodeNo, place: &Place) {
         self.unlist(number);

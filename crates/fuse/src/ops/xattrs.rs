@@ -1,4 +1,5 @@
-//! Extended attributes, in the `user` and `trusted` namespaces, and the two that are [access lists](super::access_lists).
+//! Extended attributes, in the `user` and `trusted` namespaces, the two that are [access lists](super::access_lists),
+//! and the one in which Samba keeps Windows' permissions.
 //!
 //! The other namespaces carry labels and capabilities. Storing those without enforcing them would
 //! mislead. Refusing them here also spares the cluster the questions that `ls` and the kernel keep asking.
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::{Errno, INodeNo, XattrFlags};
 use sixfold_fs::access_list::ListKind;
-use sixfold_fs::item::Name;
+use sixfold_fs::item::{NTACL, Name};
 use sixfold_protocol::InodeId;
 
 use crate::caller::Requester;
@@ -59,7 +60,7 @@ impl Mount {
         let is_trusted =
             names.iter().any(|name| name.starts_with(TRUSTED)) && self.may_see_trusted(caller).await;
         let shown = names.iter().filter(|name| {
-            name.starts_with(USER) || list_named(name).is_some() || is_trusted && name.starts_with(TRUSTED)
+            name.starts_with(USER) || **name == NTACL || list_named(name).is_some() || is_trusted && name.starts_with(TRUSTED)
         });
         shown.flat_map(|name| name.iter().copied().chain([0])).collect()
     }
@@ -124,7 +125,7 @@ pub(crate) fn list_named(name: &[u8]) -> Option<ListKind> {
 }
 
 pub(crate) fn supported(name: Name) -> Result<Name> {
-    if name.starts_with(USER) || name.starts_with(TRUSTED) { Ok(name) } else { Err(Errno::EOPNOTSUPP.into()) }
+    if name.starts_with(USER) || name.starts_with(TRUSTED) || name == NTACL { Ok(name) } else { Err(Errno::EOPNOTSUPP.into()) }
 }
 
 pub(crate) fn measure(data: Bytes, room: u32) -> Result<XattrReply> {

@@ -1,7 +1,7 @@
-//! What the servers say of [quotas](sixfold_protocol::quota). One that has just started, or is cut off from its peers, has old news.
+//! What the servers say of [quotas](sixfold_protocol::project). One that has just started, or is cut off from its peers, has old news.
 
 use sixfold_protocol::id::ProjectId;
-use sixfold_protocol::quota::{Measure, Overdrawn};
+use sixfold_protocol::project::{Measure, Overdrawn};
 use sixfold_protocol::{SET_SIZE, SetId};
 
 use super::Sessions;

@@ -11,7 +11,7 @@ use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenRead
 
 use crate::{
     FRAGMENT, STRIPE, activity, admission, audit, chronicle, entry, error, generation, histogram, id,
-    inventory, item, ledger, level, message, metadata, progress, query, quota, read_lease, reference, relay, runs,
+    inventory, item, ledger, level, message, metadata, progress, project, query, read_lease, reference, relay, runs,
     salvage, snapshot, time,
 };
 
@@ -192,8 +192,8 @@ forms! {
         14 missed: Option<Vec<ClientId>>, 15 has_history: Sparse<bool>,
     }
     struct Eras for snapshot::Eras { 0 newest: Era, 1 decided: Era, 2 live: Set<Era> }
-    struct Use for quota::Use { 0 stripes: u64, 1 files: u64 }
-    struct Overdrawn for quota::Overdrawn { 0 edition: u64, 1 bytes: Set<ProjectId>, 2 files: Set<ProjectId> }
+    struct Use for project::Use { 0 stripes: u64, 1 files: u64 }
+    struct Overdrawn for project::Overdrawn { 0 edition: u64, 1 bytes: Set<ProjectId>, 2 files: Set<ProjectId> }
     enum Cut for snapshot::Cut { 0 Announce(0 pause: Duration), 1 Close, 2 Open }
     enum Frozen for snapshot::Frozen {
         0 Dead, 1 Lost, 2 Unsettled,

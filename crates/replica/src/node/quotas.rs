@@ -3,7 +3,7 @@
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::Reply;
 use sixfold_protocol::query::Answer;
-use sixfold_protocol::quota::Overdrawn;
+use sixfold_protocol::project::Overdrawn;
 
 use super::ServerState;
 

@@ -218,7 +218,7 @@ impl Cluster {
     }
 
     #[expect(clippy::zombie_processes, reason = "`dev down` stops it by its pid file")]
-    fn start(&self, node: Node, command: &mut Command) {
+    pub(crate) fn start(&self, node: Node, command: &mut Command) {
         let log = fs::File::options().append(true).open(self.folder(node).join("log")).unwrap();
         let mut process = command.stdout(Stdio::piped()).stderr(log).spawn().unwrap();
         fs::write(self.pid_file(node), process.id().to_string()).unwrap();

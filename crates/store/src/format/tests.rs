@@ -211,7 +211,7 @@ fn list_rows(listing: &mut Listing) {
         ..Mark::default()
     };
     listing.value::<format::Mark>("mark", &mark);
-    let uses = [(ProjectId(1), sixfold_protocol::quota::Use { stripes: 2, files: 3 })].into();
+    let uses = [(ProjectId(1), sixfold_protocol::project::Use { stripes: 2, files: 3 })].into();
     listing.value::<format::Mark>("mark with projects", &Mark { uses, ..Mark::default() });
     listing.value::<format::Mark>("mark with drives", &Mark { next_drive_segment: 1, ..Mark::default() });
     let used_numbers = Some(vec![1..2, 3..4]);

@@ -27,6 +27,7 @@ mod page_leases;
 mod pauses;
 mod peak;
 mod power_cuts;
+mod quotas;
 mod readers_locks;
 mod rebuilds;
 mod recalls;

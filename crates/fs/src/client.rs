@@ -232,7 +232,12 @@ impl Client {
         let mut request = Request::new(op, self.identity.clone());
         request.may_pause = !self.is_read_only();
         request.project = self.project;
-        if matches!(request.op, Op::SetAttrs(SetAttrs { size: Some(_), .. }) | Op::EmptyInTurn(_) | Op::Allocate(Allocate { zero: true, .. })) {
+        if matches!(
+            request.op,
+            Op::SetAttrs(SetAttrs { size: Some(_), .. })
+                | Op::EmptyInTurn(_)
+                | Op::Allocate(Allocate { zero: true, .. })
+        ) {
             self.note_freeing();
         }
         request.pass = self.pass.filter(|_| request.op.meets_turns());

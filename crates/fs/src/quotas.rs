@@ -81,7 +81,8 @@ pub async fn obey(client: &Client, dir: InodeId, order: Order) -> Result<Report>
             id
         }
     };
-    let (project, deadline) = (*quotas.projects.get(&id).ok_or(Error::NotFound)?, client.now() + OUTAGE_GRACE);
+    let (project, deadline) =
+        (*quotas.projects.get(&id).ok_or(Error::NotFound)?, client.now() + OUTAGE_GRACE);
     while matches!(order, Order::Limit { .. })
         && !client.knows_quotas(dir.set(), quotas.edition)
         && client.now() < deadline
@@ -113,5 +114,6 @@ async fn advance(client: &Client, id: ProjectId, from: Stage, to: Option<Stage>)
 }
 
 async fn on_list(client: &Client, op: impl Operation<Output = Bytes>) -> Result<Quotas> {
-    wire::decode(&client.apply(InodeId::VOLUME, op).await?).map_err(|_| LogError::Damaged(InodeId::VOLUME).into())
+    wire::decode(&client.apply(InodeId::VOLUME, op).await?)
+        .map_err(|_| LogError::Damaged(InodeId::VOLUME).into())
 }

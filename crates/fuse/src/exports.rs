@@ -30,7 +30,11 @@ impl Mount {
             && !inode.is_counter()
             && usize::from(inode.set().0) < self.client.sets();
         let is_top = inode == self.nodes.top;
-        if !may_exist || self.squashes_root || is_top && is_own || !is_top && !self.is_below_top(inode).await? {
+        if !may_exist
+            || self.squashes_root
+            || is_top && is_own
+            || !is_top && !self.is_below_top(inode).await?
+        {
             return Err(Errno::ESTALE.into());
         }
         let attrs = self.client.stat(inode).await?;

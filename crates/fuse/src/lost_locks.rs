@@ -17,6 +17,7 @@ use sixfold_protocol::activity::LostLock;
 use sixfold_protocol::hash::HashMap;
 
 pub(crate) use self::fate::{Fate, PAGES};
+pub(crate) use self::holders::command_of;
 use self::holders::{Evidence, Holder, Origin, Sought};
 pub(crate) use self::holders::{HAS_LOST_LOCK, LockedFile};
 pub(crate) use self::list::LockList;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sixfold_fs::Client;
-use sixfold_protocol::activity::{FileLockWait, FileUsage, LostLock, Usage};
+use sixfold_protocol::activity::{FileLockWait, FileUsage, LostLock, ProgramUsage, Usage};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::query::Query;
@@ -14,6 +14,8 @@ use sixfold_protocol::timing::ACTIVITY_REPORT_EVERY;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::handles::Handles;
+use crate::lost_locks::command_of;
+use crate::quirks::IS_PROC_OURS;
 
 /// The requests of one mount. Clones share the counts.
 #[derive(Clone, Default)]
@@ -42,6 +44,8 @@ struct Counts {
     totals: Totals,
     usage: Usage,
     files: HashMap<InodeId, (u64, Duration)>,
+    /// By user and thread.
+    callers: HashMap<(u32, u32), ProgramUsage>,
     waits: Vec<Wait>,
     lost_locks: Vec<LostLock>,
 }
@@ -63,8 +67,17 @@ impl Meter {
         self.0.lock().totals.clone()
     }
 
-    pub(crate) fn note_request(&self, call: &'static str, inode: InodeId, time: Duration) {
+    pub(crate) fn note_request(
+        &self,
+        call: &'static str,
+        inode: InodeId,
+        time: Duration,
+        caller: (u32, u32),
+        [read_bytes, written_bytes]: [u64; 2],
+    ) {
         let counts = &mut *self.0.lock();
+        let part = ProgramUsage { requests: 1, read_bytes, written_bytes, ..ProgramUsage::default() };
+        counts.callers.entry(caller).or_default().add(&part);
         let add = |(count, sum): &mut (u64, Duration)| (*count, *sum) = (*count + 1, *sum + time);
         add(counts.totals.calls.entry(call).or_default());
         if !may_wait_for_programs(call) && inode < InodeId::END {
@@ -106,7 +119,9 @@ impl Meter {
     }
 
     fn take_usage(&self, span: Duration, handles: &Handles) -> Usage {
-        let Counts { totals, usage, files, waits, lost_locks } = &mut *self.0.lock();
+        let callers = std::mem::take(&mut self.0.lock().callers);
+        let programs = programs_of(callers.into_iter().collect());
+        let Counts { totals, usage, files, waits, lost_locks, .. } = &mut *self.0.lock();
         totals.latency.merge(&usage.latency);
         totals.failures += usage.failures;
         totals.read_bytes += usage.read_bytes;
@@ -123,12 +138,33 @@ impl Meter {
         let wait = |&(inode, pid, since): &Wait| FileLockWait { inode, pid, time: since.elapsed() };
         Usage {
             span,
+            programs,
             files: files.into_iter().take(Usage::LISTED_MAX).map(file).collect(),
             waits: waits.iter().take(Usage::LISTED_MAX).map(wait).collect(),
             lost_locks: lost_locks.iter().take(Usage::LISTED_MAX).cloned().collect(),
             ..std::mem::take(usage)
         }
     }
+}
+
+/// Only the busiest threads are named, since each name takes a read of `/proc`.
+fn programs_of(mut threads: Vec<((u32, u32), ProgramUsage)>) -> Vec<ProgramUsage> {
+    threads.sort_unstable_by_key(|(_, part)| Reverse(part.weight()));
+    let mut programs = HashMap::<_, ProgramUsage>::default();
+    for (rank, ((uid, thread), part)) in threads.into_iter().enumerate() {
+        let mut command =
+            if rank < Usage::LISTED_MAX && *IS_PROC_OURS { command_of(thread) } else { String::new() };
+        command.truncate(command.floor_char_boundary(Usage::COMMAND_BYTES_MAX));
+        programs.entry((uid, command)).or_default().add(&part);
+    }
+    let mut programs = Vec::from_iter(programs.into_iter().map(|((uid, command), sum)| ProgramUsage {
+        uid,
+        command,
+        ..sum
+    }));
+    programs.sort_unstable_by_key(|program| Reverse(program.weight()));
+    programs.truncate(Usage::LISTED_MAX);
+    programs
 }
 
 /// A request for a file lock takes as long as another program keeps the lock, so its time says nothing about Sixfold.

@@ -79,7 +79,8 @@ impl Nodes {
     pub(crate) fn new(top: InodeId) -> Self {
         let root = NodeRecord { lookups: u64::MAX, ..NodeRecord::new(top, INodeNo::ROOT, Naming::Root) };
         // A file handle may have the number of another mount's alias.
-        let mut table = NodeTable { aliases_made: KeyedHasher::default().hash_one(top) >> 16, ..NodeTable::default() };
+        let mut table =
+            NodeTable { aliases_made: KeyedHasher::default().hash_one(top) >> 16, ..NodeTable::default() };
         table.by_inode.insert(top, vec![root]);
         table.aliases.insert(INodeNo::ROOT, top);
         Self { top, table: Mutex::new(table) }

@@ -38,7 +38,12 @@ pub(crate) fn parse_order(argument: &[u8]) -> Option<Order> {
 
 impl Mount {
     /// Anybody may see a quota that binds them. A mount of a subfolder reaches only those of its own directories.
-    pub(crate) async fn obey_quota(self: Arc<Self>, dir: InodeId, order: Order, caller: Requester) -> Result<Report> {
+    pub(crate) async fn obey_quota(
+        self: Arc<Self>,
+        dir: InodeId,
+        order: Order,
+        caller: Requester,
+    ) -> Result<Report> {
         let is_trusted = !self.squashes_root && caller.is_administrator();
         let sees_all = is_trusted && self.nodes.top == InodeId::ROOT;
         match order {

@@ -167,7 +167,8 @@ impl Mount {
             let (top, all) = (self.nodes.top, catalog(&self.client).await?.snapshots);
             // A subfolder is not in the snapshots from before it was made.
             let lacks_top = async |era| {
-                top != InodeId::ROOT && self.snapshots.reader.access(era, top).await.is_err_and(|it| it == Error::Gone(top))
+                top != InodeId::ROOT
+                    && self.snapshots.reader.access(era, top).await.is_err_and(|it| it == Error::Gone(top))
             };
             let lacking = join_all(Vec::from_iter(all.iter().map(|it| lacks_top(it.era)))).await;
             for (snapshot, _) in all.into_iter().zip(lacking).filter(|(_, lacks)| !lacks) {

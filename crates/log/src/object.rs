@@ -11,11 +11,11 @@ use sixfold_protocol::admission::Dependencies;
 use sixfold_protocol::audit::Debts;
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::id::ProjectId;
-use sixfold_protocol::project::Measure;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::level::Level;
 use sixfold_protocol::message::Want;
 use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::project::Measure;
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::Timeout;
 use sixfold_protocol::{

@@ -62,7 +62,9 @@ impl Query {
             {
                 Role::Client
             }
-            Self::Health | Self::Report(_) | Self::Frozen(..) | Self::ReadFrozen(..) | Self::Uses(None) => Role::ReadOnly,
+            Self::Health | Self::Report(_) | Self::Frozen(..) | Self::ReadFrozen(..) | Self::Uses(None) => {
+                Role::ReadOnly
+            }
             Self::Greet(_)
             | Self::Testimony
             | Self::Ledger(_)

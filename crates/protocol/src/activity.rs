@@ -70,6 +70,37 @@ pub struct Usage {
     pub waits: Vec<FileLockWait>,
     /// The processes that keep the mount cut off.
     pub lost_locks: Vec<LostLock>,
+    /// The programs that asked most.
+    pub programs: Vec<ProgramUsage>,
+}
+
+/// The part in a [`Usage`] of one user's processes of one program.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+pub struct ProgramUsage {
+    /// The user.
+    pub uid: u32,
+    /// The program's name. It is empty for those that have ended, or have asked little.
+    pub command: String,
+    /// Their requests.
+    pub requests: u64,
+    /// Bytes that they read, but for mappings.
+    pub read_bytes: u64,
+    /// Bytes that they wrote, likewise.
+    pub written_bytes: u64,
+}
+
+impl ProgramUsage {
+    /// Adds another's counts.
+    pub fn add(&mut self, other: &Self) {
+        self.requests += other.requests;
+        self.read_bytes += other.read_bytes;
+        self.written_bytes += other.written_bytes;
+    }
+
+    /// How busy it is. A request costs about as much as 64 KiB of data.
+    pub fn weight(&self) -> u64 {
+        self.requests.saturating_add((self.read_bytes >> 16) + (self.written_bytes >> 16))
+    }
 }
 
 /// One file's part in a [`Usage`].
@@ -114,6 +145,8 @@ impl Usage {
     pub const LISTED_MAX: usize = 16;
     /// The most bytes in a path.
     pub const PATH_BYTES_MAX: usize = 2048;
+    /// Linux keeps 15 bytes of a program's name, and each may become a replacement character.
+    pub const COMMAND_BYTES_MAX: usize = 64;
 }
 
 /// One client's place in one server's queue for a lock.

@@ -19,11 +19,11 @@ use crate::item::{Key, Page};
 use crate::level::Release;
 use crate::metadata::Metadata;
 use crate::progress::{Progress, SetProgress};
+use crate::project::Overdrawn;
 use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
 use crate::reference::{Audiences, Change, Flags, Notice, Notified};
 use crate::relay::{Offer, Question, Signed};
-use crate::project::Overdrawn;
 use crate::snapshot::Eras;
 use crate::{
     BootId, ClientId, FRAGMENT, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId,

@@ -26,13 +26,19 @@ impl Use {
     /// Both together. A faulty leader can store any count of stripes, so the sum wraps, and is right again once that file has gone.
     #[must_use]
     pub fn plus(self, other: Self) -> Self {
-        Self { stripes: self.stripes.wrapping_add(other.stripes), files: self.files.wrapping_add(other.files) }
+        Self {
+            stripes: self.stripes.wrapping_add(other.stripes),
+            files: self.files.wrapping_add(other.files),
+        }
     }
 
     /// The reverse of [`plus`](Self::plus).
     #[must_use]
     pub fn minus(self, other: Self) -> Self {
-        Self { stripes: self.stripes.wrapping_sub(other.stripes), files: self.files.wrapping_sub(other.files) }
+        Self {
+            stripes: self.stripes.wrapping_sub(other.stripes),
+            files: self.files.wrapping_sub(other.files),
+        }
     }
 }
 

@@ -65,7 +65,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         Err(error) => match Errno::from_io_error(&error) {
             Some(Errno::NOENT) => Ok(None),
             Some(Errno::NOTTY) => bail!("{path} is not on a Sixfold mount"),
-            Some(Errno::PERM) => bail!("that needs root, on a mount without `root-squash`; `--all` also needs the whole volume"),
+            Some(Errno::PERM) => bail!(
+                "that needs root, on a mount without `root-squash`; `--all` also needs the whole volume"
+            ),
             Some(Errno::MLINK) => bail!("a volume can have only {PROJECTS_MAX} quotas"),
             _ => Err(error).with_context(|| format!("cannot reach the quota of {path}")),
         },
@@ -85,10 +87,14 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         Args { bytes: None, files: None, .. } => Order::Show,
         Args { bytes, files, .. } => Order::Limit { bytes, files },
     };
-    let lacks = || anyhow!("{path} has no quota of its own; `--bytes N` gives it one, and `--bytes none` only counts");
+    let lacks = || {
+        anyhow!("{path} has no quota of its own; `--bytes N` gives it one, and `--bytes none` only counts")
+    };
     let (mut found, mut progress) = (ask(order)?.ok_or_else(lacks)?, Progress::start());
     while order != Order::Show && found.project.stage != Stage::Counted {
-        progress.tell(|| format!("the servers are going through the tree, also if you leave; {} files count", found.files));
+        progress.tell(|| {
+            format!("the servers are going through the tree, also if you leave; {} files count", found.files)
+        });
         std::thread::sleep(COUNT_POLL);
         match ask(Order::Show)?.filter(|now| now.id == found.id) {
             Some(now) => found = now,
@@ -98,7 +104,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     }
     let is_top = |dir: &&std::path::Path| dir.metadata().is_ok_and(|it| it.ino() == found.project.top.0);
     let full = args.path.canonicalize()?;
-    let top = full.ancestors().find(is_top).map_or("The tree around this mount".into(), |it| it.to_string_lossy());
+    let top =
+        full.ancestors().find(is_top).map_or("The tree around this mount".into(), |it| it.to_string_lossy());
     report(&Quota::new(&found, &top), args.json)
 }
 
@@ -109,8 +116,16 @@ fn parse_limit(text: &str) -> Result<u64> {
 
 impl Quota {
     fn new(&Report { project, bytes, files, .. }: &Report, path: &str) -> Self {
-        let [bytes_limit, files_limit] = [project.bytes, project.files].map(|it| (it != UNLIMITED).then_some(it));
-        Self { path: printable(path), bytes, files, bytes_limit, files_limit, counting: project.stage != Stage::Counted }
+        let [bytes_limit, files_limit] =
+            [project.bytes, project.files].map(|it| (it != UNLIMITED).then_some(it));
+        Self {
+            path: printable(path),
+            bytes,
+            files,
+            bytes_limit,
+            files_limit,
+            counting: project.stage != Stage::Counted,
+        }
     }
 }
 
@@ -122,7 +137,9 @@ impl fmt::Display for Quota {
         let reaches = |taken, limit: Option<u64>| limit.is_some_and(|limit| taken >= limit);
         match self.counting {
             true => write!(f, ", still being counted"),
-            false if reaches(self.bytes, self.bytes_limit) || reaches(self.files, self.files_limit) => write!(f, ", full"),
+            false if reaches(self.bytes, self.bytes_limit) || reaches(self.files, self.files_limit) => {
+                write!(f, ", full")
+            }
             false => Ok(()),
         }
     }

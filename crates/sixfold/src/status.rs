@@ -228,7 +228,9 @@ impl Set {
                 command(format!("heal --give-up {id}"))
             )
         } else if !self.servers_that(Health::is_full).is_empty() {
-            format!("delete some files, and the snapshots that hold them, or add a set, for a server of set {id} is full.")
+            format!(
+                "delete some files, and the snapshots that hold them, or add a set, for a server of set {id} is full."
+            )
         } else if !nearly_full.is_empty() {
             format!(
                 "make room or add a set soon: set {id} has less than a tenth left of the disk of {}.",

@@ -13,8 +13,8 @@ use sixfold_format::Form;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::Life;
-use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::project::Uses;
+use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::{InodeId, unless_planted};
 
 use crate::Options;

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenReader, forms};
 use sixfold_protocol::{
-    FRAGMENT, STRIPE, admission, chronicle, entry, generation, id, item, ledger, level, metadata, project, runs,
-    salvage, snapshot,
+    FRAGMENT, STRIPE, admission, chronicle, entry, generation, id, item, ledger, level, metadata, project,
+    runs, salvage, snapshot,
 };
 
 use crate::disk::Disk;

@@ -13,8 +13,8 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::KeyedHasher;
 use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::metadata::Life;
-use sixfold_protocol::query::{BUCKETS, bucket_of};
 use sixfold_protocol::project::Uses;
+use sixfold_protocol::query::{BUCKETS, bucket_of};
 
 use crate::checkpoint::{Hole, Mark};
 use crate::error::{Result, StoreError};

@@ -445,6 +445,13 @@ pub(crate) struct Observed {
     pub(crate) locks: LockContext,
 }
 
+impl Observed {
+    /// The reads of a snapshot, or else the call itself.
+    pub(crate) fn parts(&self) -> &[Self] {
+        if let Call::AtOnce(_, reads) = &self.call { reads } else { std::slice::from_ref(self) }
+    }
+}
+
 impl fmt::Display for Observed {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:.6?} to {:.6?}: {:?} gave {:?}", self.start, self.end, self.call, self.ending)

@@ -49,6 +49,7 @@ fn attrs(kind: Kind) -> Attrs {
         mtime,
         ctime,
         generation: 0,
+        project: Default::default(),
     }
 }
 

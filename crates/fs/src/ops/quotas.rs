@@ -91,9 +91,13 @@ impl Quotas {
                     it.stage = if it.stage == Stage::Ending { Stage::Counting } else { it.stage };
                 });
             }
-            EditQuotas::Adopt { id, parent } => _ = self.projects.entry(id).and_modify(|it| it.parent = parent),
+            EditQuotas::Adopt { id, parent } => {
+                _ = self.projects.entry(id).and_modify(|it| it.parent = parent)
+            }
             EditQuotas::Advance { id, from, to } => {
-                let Some(project) = self.projects.get_mut(&id).filter(|it| it.stage == from) else { return Ok(()) };
+                let Some(project) = self.projects.get_mut(&id).filter(|it| it.stage == from) else {
+                    return Ok(());
+                };
                 match (to, project.parent) {
                     (Some(stage @ Stage::Ending), _) => {
                         *project = Project { bytes: UNLIMITED, files: UNLIMITED, stage, ..*project }
@@ -101,7 +105,10 @@ impl Quotas {
                     (Some(stage), _) => project.stage = stage,
                     (None, parent) => {
                         self.projects.remove(&id);
-                        self.projects.values_mut().filter(|it| it.parent == id).for_each(|it| it.parent = parent);
+                        self.projects
+                            .values_mut()
+                            .filter(|it| it.parent == id)
+                            .for_each(|it| it.parent = parent);
                     }
                 }
             }
@@ -137,8 +144,12 @@ pub enum EditQuotas {
 
 impl Operation for EditQuotas {
     type Output = Bytes;
-    const PROPERTIES: Properties =
-        Properties { prefers_home: true, waits_for_room: true, reply_bytes: COPY_BYTES, ..Properties::IDEMPOTENT_WRITE };
+    const PROPERTIES: Properties = Properties {
+        prefers_home: true,
+        waits_for_room: true,
+        reply_bytes: COPY_BYTES,
+        ..Properties::IDEMPOTENT_WRITE
+    };
 
     fn validate(&self, _: Sender) -> Checked {
         Ok(())
@@ -194,5 +205,9 @@ impl View<'_, '_> {
 pub(super) fn check_project(state: &InodeState, op: &Op, expected: Option<ProjectId>) -> Result<(), Error> {
     let (Some(expected), Op::Vote(vote)) = (expected, op) else { return Ok(()) };
     let sets_name = vote.intent.edits.iter().any(|edit| edit.name().is_some());
-    if sets_name && state.attrs().is_some_and(|it| it.project != expected) { Err(Error::OtherProject) } else { Ok(()) }
+    if sets_name && state.attrs().is_some_and(|it| it.project != expected) {
+        Err(Error::OtherProject)
+    } else {
+        Ok(())
+    }
 }

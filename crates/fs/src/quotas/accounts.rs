@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use sixfold_protocol::id::ProjectId;
-use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::project::{Overdrawn, Use, Uses};
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::{LogError, READ_QUORUM, STRIPE, SetId};
 
 use super::{Quotas, UNLIMITED};
@@ -67,8 +67,11 @@ impl Accounts {
     /// By each measure, the quota around a project that leaves it the least room stands in for the volume.
     pub(super) fn narrow(&self, mut space: Capacity, id: ProjectId) -> Capacity {
         let tightest = |pick: fn((u64, u64)) -> u64| {
-            let quotas = self.quotas.around(id).map(|(id, it)| (pick((it.bytes, it.files)), pick(self.taken_by(id))));
-            quotas.filter(|(limit, _)| *limit != UNLIMITED).min_by_key(|(limit, taken)| limit.saturating_sub(*taken))
+            let quotas =
+                self.quotas.around(id).map(|(id, it)| (pick((it.bytes, it.files)), pick(self.taken_by(id))));
+            quotas
+                .filter(|(limit, _)| *limit != UNLIMITED)
+                .min_by_key(|(limit, taken)| limit.saturating_sub(*taken))
         };
         if let Some((limit, taken)) = tightest(|(bytes, _)| bytes) {
             space.total_bytes = limit.min(taken.saturating_add(space.free_bytes));
@@ -83,7 +86,8 @@ impl Accounts {
 
 /// What each project takes of a set. One of the four servers may be behind, so it is the median of their counts.
 pub(super) async fn uses_of(client: &Client, set: SetId, told: Option<&Overdrawn>) -> Result<Uses> {
-    let answers = ask_until(client, set.servers(), Query::Uses(told.cloned().map(Box::new)), READ_QUORUM).await;
+    let answers =
+        ask_until(client, set.servers(), Query::Uses(told.cloned().map(Box::new)), READ_QUORUM).await;
     let counts = Vec::from_iter(
         answers.into_iter().filter_map(|(_, it)| if let Answer::Uses(uses) = it { Some(uses) } else { None }),
     );
@@ -96,6 +100,8 @@ pub(super) async fn uses_of(client: &Client, set: SetId, told: Option<&Overdrawn
         all[all.len() / 2]
     };
     let ids = BTreeSet::from_iter(counts.iter().flat_map(Uses::keys));
-    let uses = ids.into_iter().map(|id| (*id, Use { stripes: median(id, |it| it.stripes), files: median(id, |it| it.files) }));
+    let uses = ids
+        .into_iter()
+        .map(|id| (*id, Use { stripes: median(id, |it| it.stripes), files: median(id, |it| it.files) }));
     Ok(uses.filter(|(_, it)| it.files > 0).collect())
 }

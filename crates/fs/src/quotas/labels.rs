@@ -23,7 +23,8 @@ pub(super) async fn relabel(client: &Client, id: ProjectId, project: Project) ->
 
 /// Gives whether it has changed any label.
 async fn walk(client: &Client, top: InodeId, label: ProjectId) -> Result<bool> {
-    let (mut has_changed, mut waiting) = (mark(client, top, label).await?, vec![(top, List::AfterPosition(0), 0)]);
+    let (mut has_changed, mut waiting) =
+        (mark(client, top, label).await?, vec![(top, List::AfterPosition(0), 0)]);
     while let Some((dir, from, depth)) = waiting.pop() {
         let page = unless_lost(client.apply(dir, from).await)?;
         let Some(last) = page.last() else { continue };

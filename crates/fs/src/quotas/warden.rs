@@ -38,7 +38,8 @@ impl Warden {
     pub async fn make_round(&mut self, client: &Client) -> Result<Duration> {
         let quotas = read(client).await?;
         self.uses.resize_with(client.sets(), Uses::new);
-        let sets = (0..self.uses.len() as u16).map(|set| uses_of(client, SetId(set), self.overdrawn.as_ref()));
+        let sets =
+            (0..self.uses.len() as u16).map(|set| uses_of(client, SetId(set), self.overdrawn.as_ref()));
         for (last, counted) in self.uses.iter_mut().zip(join_all(Vec::from_iter(sets)).await) {
             counted.into_iter().for_each(|uses| *last = uses);
         }

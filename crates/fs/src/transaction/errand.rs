@@ -101,7 +101,8 @@ impl Client {
     /// Runs another client's `request`, which may be an errand. The answer goes out on `link`.
     pub fn serve(&self, link: LinkId, dir: InodeId, forward: Forward, request: Request) {
         let Op::RunErrand(order) = &request.op else { return self.execute(link, dir, forward, request) };
-        let (mut order, caller) = (order.clone(), self.acting_as(request.identity.clone()).within(request.project));
+        let (mut order, caller) =
+            (order.clone(), self.acting_as(request.identity.clone()).within(request.project));
         let Some(request) = self.adopt(link, dir, forward, request) else { return };
         let errand = Arc::new(Errand {
             dir,

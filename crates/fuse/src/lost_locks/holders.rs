@@ -273,7 +273,7 @@ pub(super) fn processes() -> Vec<u32> {
     numbers_in("/proc").into_iter().flatten().filter(|&pid| pid != std::process::id()).collect()
 }
 
-pub(super) fn command_of(pid: u32) -> String {
+pub(crate) fn command_of(pid: u32) -> String {
     text_of(format!("/proc/{pid}/comm")).unwrap_or_default().trim_end().into()
 }
 

@@ -127,7 +127,12 @@ impl NodeTable {
     }
 
     /// Counts the lookup of a node that the kernel reaches by a [handle](crate::exports), and has yet to find a name for.
-    pub(crate) fn enter_unnamed(&mut self, inode: InodeId, number: Option<INodeNo>, parent: InodeId) -> INodeNo {
+    pub(crate) fn enter_unnamed(
+        &mut self,
+        inode: InodeId,
+        number: Option<INodeNo>,
+        parent: InodeId,
+    ) -> INodeNo {
         let naming = Naming::new(inode, &Place { dir: parent, node: INodeNo(parent.0), name: Name::new() });
         let number = match number.or(self.of(inode).iter().find(|it| !it.is_retired).map(|it| it.number)) {
             Some(number) if self.get(number).is_some() => number,

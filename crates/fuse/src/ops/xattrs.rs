@@ -60,7 +60,10 @@ impl Mount {
         let is_trusted =
             names.iter().any(|name| name.starts_with(TRUSTED)) && self.may_see_trusted(caller).await;
         let shown = names.iter().filter(|name| {
-            name.starts_with(USER) || **name == NTACL || list_named(name).is_some() || is_trusted && name.starts_with(TRUSTED)
+            name.starts_with(USER)
+                || **name == NTACL
+                || list_named(name).is_some()
+                || is_trusted && name.starts_with(TRUSTED)
         });
         shown.flat_map(|name| name.iter().copied().chain([0])).collect()
     }
@@ -125,7 +128,11 @@ pub(crate) fn list_named(name: &[u8]) -> Option<ListKind> {
 }
 
 pub(crate) fn supported(name: Name) -> Result<Name> {
-    if name.starts_with(USER) || name.starts_with(TRUSTED) || name == NTACL { Ok(name) } else { Err(Errno::EOPNOTSUPP.into()) }
+    if name.starts_with(USER) || name.starts_with(TRUSTED) || name == NTACL {
+        Ok(name)
+    } else {
+        Err(Errno::EOPNOTSUPP.into())
+    }
 }
 
 pub(crate) fn measure(data: Bytes, room: u32) -> Result<XattrReply> {

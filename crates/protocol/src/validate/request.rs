@@ -6,7 +6,7 @@ use super::{
     Checked, Invalid, Payloads, REFERENCES_MAX, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range,
 };
 use crate::access::{Principal, Role};
-use crate::activity::{FileLockWait, FileUsage, LostLock, Usage};
+use crate::activity::{FileLockWait, FileUsage, LostLock, ProgramUsage, Usage};
 use crate::chronicle::Chronicle;
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
@@ -386,15 +386,27 @@ pub(super) fn buckets(buckets: &[u16]) -> Checked {
 }
 
 pub(super) fn usage(usage: &Usage) -> Checked {
-    let Usage { span, latency: _, failures: _, read_bytes: _, written_bytes: _, files, waits, lost_locks } =
-        usage;
+    let Usage {
+        span,
+        latency: _,
+        failures: _,
+        read_bytes: _,
+        written_bytes: _,
+        files,
+        waits,
+        lost_locks,
+        programs,
+    } = usage;
     ensure(!span.is_zero(), "a report covers no time")?;
     count(
         "the number of lines in a report",
-        files.len().max(waits.len()).max(lost_locks.len()),
+        files.len().max(waits.len()).max(lost_locks.len()).max(programs.len()),
         Usage::LISTED_MAX,
     )?;
     for FileLockWait { inode: _, pid: _, time: _ } in waits {}
+    for ProgramUsage { uid: _, command, requests: _, read_bytes: _, written_bytes: _ } in programs {
+        count("the length of a name in a report", command.len(), Usage::COMMAND_BYTES_MAX)?;
+    }
     for LostLock { inode: _, path, pid: _, command } in lost_locks {
         count("the length of a name in a report", path.len().max(command.len()), Usage::PATH_BYTES_MAX)?;
     }

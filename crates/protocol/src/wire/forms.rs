@@ -11,8 +11,8 @@ use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenRead
 
 use crate::{
     FRAGMENT, STRIPE, activity, admission, audit, chronicle, entry, error, generation, histogram, id,
-    inventory, item, ledger, level, message, metadata, progress, project, query, read_lease, reference, relay, runs,
-    salvage, snapshot, time,
+    inventory, item, ledger, level, message, metadata, progress, project, query, read_lease, reference,
+    relay, runs, salvage, snapshot, time,
 };
 
 crate::encoded! {
@@ -307,7 +307,10 @@ forms! {
     }
     struct Usage for activity::Usage {
         0 span: Duration, 1 latency: Histogram, 2 failures: u64, 3 read_bytes: u64, 4 written_bytes: u64,
-        5 files: Vec<FileUsage>, 6 waits: Vec<FileLockWait>, 7 lost_locks: Vec<LostLock>,
+        5 files: Vec<FileUsage>, 6 waits: Vec<FileLockWait>, 7 lost_locks: Vec<LostLock>, 8 programs: Vec<ProgramUsage>,
+    }
+    struct ProgramUsage for activity::ProgramUsage {
+        0 uid: u32, 1 command: String, 2 requests: u64, 3 read_bytes: u64, 4 written_bytes: u64,
     }
     struct LostLock for activity::LostLock { 0 inode: InodeId, 1 path: String, 2 pid: u32, 3 command: String }
     struct FileUsage for activity::FileUsage { 0 inode: InodeId, 1 path: String, 2 requests: u64, 3 time: Duration }

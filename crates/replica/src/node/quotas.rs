@@ -2,15 +2,19 @@
 
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::Reply;
-use sixfold_protocol::query::Answer;
 use sixfold_protocol::project::Overdrawn;
+use sixfold_protocol::query::Answer;
 
 use super::ServerState;
 
 impl ServerState {
     pub(super) fn handle_uses(&mut self, told: Option<Box<Overdrawn>>) -> Answer {
         told.into_iter().for_each(|told| self.note_overdrawn(told));
-        if self.peering.is_own_store_intact() { Answer::Uses(self.store.uses().clone()) } else { Answer::Unable }
+        if self.peering.is_own_store_intact() {
+            Answer::Uses(self.store.uses().clone())
+        } else {
+            Answer::Unable
+        }
     }
 
     /// Nobody keeps accounts until some store has an inode of a project.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use nix::unistd::User;
 use serde::Serialize;
 use sixfold_protocol::activity::{Activity, Usage};
 use sixfold_protocol::histogram::Histogram;
@@ -19,7 +20,23 @@ pub(super) struct Sample {
     pub(super) files: Vec<File>,
     /// The busy mounts, the busiest first.
     pub(super) clients: Vec<Client>,
+    /// Each user's programs on all mounts, the busiest first.
+    pub(super) programs: Vec<Program>,
     pub(super) servers: Vec<Server>,
+}
+
+#[derive(Default, Serialize)]
+pub(super) struct Program {
+    pub(super) uid: u32,
+    /// The name that this machine has for that number, or else the number.
+    pub(super) user: String,
+    pub(super) command: String,
+    pub(super) clients: usize,
+    pub(super) requests: f64,
+    pub(super) read_bytes: f64,
+    pub(super) written_bytes: f64,
+    #[serde(skip)]
+    weight: f64,
 }
 
 /// What programs ask of one mount, or of all.
@@ -104,7 +121,13 @@ impl Sampler {
             .collect();
         clients.sort_by(|a, b| b.load.requests.total_cmp(&a.load.requests));
         let usages: Vec<_> = callers.usages().map(|(_, usage)| usage).collect();
-        Sample { total: Load::new(&usages), files: files(&usages), clients, servers }
+        Sample {
+            total: Load::new(&usages),
+            files: files(&usages),
+            clients,
+            programs: programs(&usages),
+            servers,
+        }
     }
 }
 
@@ -125,6 +148,31 @@ fn files(usages: &[&Usage]) -> Vec<File> {
     let mut files: Vec<_> = files.into_values().collect();
     files.sort_by(|a, b| b.in_flight.total_cmp(&a.in_flight));
     files
+}
+
+fn programs(usages: &[&Usage]) -> Vec<Program> {
+    let (mut programs, mut users) = (BTreeMap::<_, Program>::new(), BTreeMap::new());
+    for usage in usages {
+        let rate = |count: u64| count as f64 / usage.span.as_secs_f64();
+        for used in &usage.programs {
+            let name_user =
+                || User::from_uid(used.uid.into()).ok().flatten().map_or(used.uid.to_string(), |it| it.name);
+            let program = programs.entry((used.uid, &used.command)).or_insert_with(|| Program {
+                uid: used.uid,
+                user: users.entry(used.uid).or_insert_with(name_user).clone(),
+                command: printable(&used.command),
+                ..Program::default()
+            });
+            program.clients += 1;
+            program.requests += rate(used.requests);
+            program.read_bytes += rate(used.read_bytes);
+            program.written_bytes += rate(used.written_bytes);
+            program.weight += rate(used.weight());
+        }
+    }
+    let mut programs: Vec<_> = programs.into_values().collect();
+    programs.sort_by(|a, b| b.weight.total_cmp(&a.weight));
+    programs
 }
 
 impl Load {

@@ -1,4 +1,4 @@
-//! Draws a sample: two lines for the whole volume, then its files, clients and servers.
+//! Draws a sample: two lines for the whole volume, then its files, programs, clients and servers.
 
 use ratatui::Frame;
 use ratatui::layout::{Constraint, Layout};
@@ -6,7 +6,7 @@ use ratatui::style::Stylize;
 use ratatui::text::{Line, Text};
 use ratatui::widgets::{Block, Borders, Row, Table};
 
-use super::sample::{Client, File, Sample, Server};
+use super::sample::{Client, File, Program, Sample, Server};
 use crate::words::{name_servers, seconds, size};
 
 /// The width of a column of figures.
@@ -15,21 +15,23 @@ const FIGURE: u16 = 9;
 pub(super) fn draw(frame: &mut Frame, sample: &Sample) {
     let servers = (sample.servers.len() as u16 + 2).min(frame.area().height * 2 / 5);
     let rest = Constraint::Fill(1);
-    let areas = Layout::vertical([Constraint::Length(2), rest, rest, Constraint::Length(servers)])
+    let areas = Layout::vertical([Constraint::Length(2), rest, rest, rest, Constraint::Length(servers)])
         .split(frame.area());
     frame.render_widget(summary(sample), areas[0]);
 
     let header = ["path", "clients", "req/s", "mean", "in flight"];
     frame.render_widget(table("Hottest files", header, sample.files.iter().map(file)), areas[1]);
+    let header = ["user and program", "clients", "req/s", "read/s", "write/s"];
+    frame.render_widget(table("Busiest programs", header, sample.programs.iter().map(program)), areas[2]);
     let header = ["name", "req/s", "read/s", "write/s", "p50", "p99", "errors/s"];
-    frame.render_widget(table("Busiest clients", header, sample.clients.iter().map(client)), areas[2]);
+    frame.render_widget(table("Busiest clients", header, sample.clients.iter().map(client)), areas[3]);
 
     // Servers that are down or behind come first, in case there is no room for all.
     let mut servers: Vec<_> = sample.servers.iter().collect();
     servers.sort_by_key(|server| server.work.as_ref().map(|work| work.behind == 0));
     let header =
         ["id", "entries/s", "flushes/s", "flush", "recalls/s", "waiters", "longest", "behind", "free"];
-    frame.render_widget(table("Servers", header, servers.into_iter().map(server)), areas[3]);
+    frame.render_widget(table("Servers", header, servers.into_iter().map(server)), areas[4]);
 }
 
 fn summary(Sample { total, clients, servers, .. }: &Sample) -> Text<'static> {
@@ -62,6 +64,18 @@ fn file(file: &File) -> Row<'static> {
         rate(file.requests),
         mean,
         format!("{:.2}", file.in_flight),
+    ])
+}
+
+fn program(program: &Program) -> Row<'static> {
+    let command = if program.command.is_empty() { "(others)" } else { &program.command };
+    let [read, written] = [program.read_bytes, program.written_bytes].map(|bytes| size(bytes as u64));
+    row([
+        format!("{} {command}", program.user),
+        program.clients.to_string(),
+        rate(program.requests),
+        read,
+        written,
     ])
 }
 

@@ -30,7 +30,9 @@ impl Handle {
     fn open(&self, mount: &Path) -> Result<File, Option<i32>> {
         let mount = File::open(mount).unwrap();
         // SAFETY: the kernel has filled the buffer, and nothing else owns a descriptor that it gives.
-        match unsafe { libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), &self.0, libc::O_RDONLY) } {
+        match unsafe {
+            libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), &self.0, libc::O_RDONLY)
+        } {
             -1 => Err(io::Error::last_os_error().raw_os_error()),
             // SAFETY: as above.
             opened => Ok(unsafe { File::from_raw_fd(opened as i32) }),
@@ -64,7 +66,10 @@ fn a_file_handle_outlives_a_move_and_a_remount_and_ends_with_its_file() {
         let dir = shot.open(&mount).unwrap();
         let through = Path::new("/proc/self/fd").join(dir.as_raw_fd().to_string());
         assert_eq!(through.canonicalize().unwrap(), mount.join("show/new/shot").canonicalize().unwrap());
-        assert_eq!(through.join("plate").metadata().unwrap().ino(), plate.open(&mount).unwrap().metadata().unwrap().ino());
+        assert_eq!(
+            through.join("plate").metadata().unwrap().ino(),
+            plate.open(&mount).unwrap().metadata().unwrap().ino()
+        );
     }
     let open = plate.open(&cluster.path(1, "")).unwrap();
     fs::write(at("show/new/shot/plate"), "a longer text than before").unwrap();
@@ -75,7 +80,10 @@ fn a_file_handle_outlives_a_move_and_a_remount_and_ends_with_its_file() {
         cluster.signal(Node::Client(1), rustix::process::Signal::TERM);
         eventually("the mount ends", || cluster.pid(Node::Client(1)).is_none());
         let (mut command, mount) = (Command::new(PROGRAM), cluster.dir.join("mnt/1"));
-        cluster.start(Node::Client(1), command.args(["mount", option, "--volume"]).arg(cluster.volume_file()).arg(&mount));
+        cluster.start(
+            Node::Client(1),
+            command.args(["mount", option, "--volume"]).arg(cluster.volume_file()).arg(&mount),
+        );
         assert_eq!([shot.open(&mount).is_ok(), plate.open(&mount).is_ok()], [opens; 2]);
         assert_eq!(secret.read(&mount), Err(Some(libc::ESTALE)));
     }

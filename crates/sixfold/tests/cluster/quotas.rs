@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 use std::process::Command;
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
 
 use rustix::fs::statvfs;
 use rustix::io::Errno;
@@ -74,11 +76,34 @@ fn anybody_sees_a_quota_and_only_root_sets_one() {
     std::os::unix::fs::chown(&home, Some(1000), None).unwrap();
     sixfold("quota --bytes 1G {}", &[&home]).succeeded();
     let as_user = |flags: &str| {
-        let script = format!("exec setpriv --reuid 1000 --regid 1000 --clear-groups /proc/self/fd/0 quota . {flags}");
+        let script =
+            format!("exec setpriv --reuid 1000 --regid 1000 --clear-groups /proc/self/fd/0 quota . {flags}");
         let program = File::open(PROGRAM).unwrap();
         Ran::new(Command::new("sh").args(["-c", &script]).current_dir(&home).stdin(program))
     };
     assert!(as_user("").succeeded().contains("0 bytes of 1.0 GB"));
     ["--bytes none", "--remove", "--all"].into_iter().for_each(|it| as_user(it).failed_with(&["needs root"]));
     sixfold("quota {}", &[&cluster.dir]).failed_with(&["not on a Sixfold mount"]);
+}
+
+#[test]
+fn top_names_the_user_and_the_program_that_write_most() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let log = File::create(cluster.path(0, "log")).unwrap();
+    let mut command = Command::new("setpriv");
+    command.args("--reuid 4242 --regid 4242 --clear-groups tee".split(' '));
+    let mut writer = command.stdin(std::process::Stdio::piped()).stdout(log).spawn().unwrap();
+    let (mut input, is_over) = (writer.stdin.take().unwrap(), std::sync::mpsc::channel::<()>());
+    std::thread::spawn(move || {
+        while is_over.1.recv_timeout(Duration::from_millis(10)) == Err(RecvTimeoutError::Timeout) {
+            input.write_all(&[7; 4096]).unwrap();
+        }
+    });
+    eventually("top shows them", || {
+        let top: Value = serde_json::from_str(&cluster.tool("top --json").succeeded()).unwrap();
+        let first = &top["programs"][0];
+        first["uid"] == 4242 && first["command"] == "tee" && first["written_bytes"].as_f64() > Some(0.0)
+    });
+    drop(is_over.0);
+    writer.wait().unwrap();
 }

@@ -22,6 +22,8 @@ use crate::call::{Call, Ending, Handle, Observed, Output, Place};
 /// How many dead ends each search may meet, in a first round and in a second. Giving up counts as a failure, so that no history
 /// passes unchecked.
 const DEAD_ENDS_MAX: [usize; 2] = [20_000, 2_000_000];
+/// The same for a history with snapshots, whose calls have been explained without them already.
+const DEAD_ENDS_WITH_SNAPSHOTS_MAX: [usize; 2] = [20_000, 100_000];
 /// How many doubtful calls may take effect in a row, in each of the searches that limit this.
 const ROWS: RangeInclusive<usize> = 1..=6;
 /// How many of the calls that take one name away a look ahead considers.
@@ -63,7 +65,8 @@ pub(crate) fn linearizable<'a>(
     let mut calls: Vec<&Observed> = history.into_iter().filter(matters).collect();
     calls.sort_by_key(|observed| observed.end);
     let mut best = 0;
-    for dead_ends_max in DEAD_ENDS_MAX {
+    let has_snapshots = calls.iter().any(|observed| matches!(observed.call, Call::AtOnce(..)));
+    for dead_ends_max in if has_snapshots { DEAD_ENDS_WITH_SNAPSHOTS_MAX } else { DEAD_ENDS_MAX } {
         for orders in Orders::each() {
             let mut search = Search::new(&calls, orders);
             match search.run(Reference::new(top), dead_ends_max) {
@@ -244,10 +247,8 @@ impl<'a> Search<'a> {
 
 /// Whether `later` has found the inode that `call` creates.
 fn has_seen(later: &Observed, call: &Call) -> bool {
-    let (Call::Create(_, tag, _), Ending::Ok(Output::Found(found))) = (call.bare(), &later.ending) else {
-        return false;
-    };
-    found.tag == *tag
+    let Call::Create(_, tag, _) = call.bare() else { return false };
+    later.parts().iter().any(|it| matches!(it.ending, Ending::Ok(Output::Found(found)) if found.tag == *tag))
 }
 
 fn may_change(observed: &Observed, place: Place) -> bool {

@@ -90,13 +90,14 @@ impl Reference {
 
     /// Whether `call` would wipe out, for good, bytes or a file that `later` has yet to see.
     pub(super) fn spoils(&self, call: &Call, later: &Observed) -> bool {
-        self.takes_last_name(call, later) || self.wipes_bytes(call, later)
+        later.parts().iter().any(|later| self.takes_last_name(call, later) || self.wipes_bytes(call, later))
     }
 
     /// Whether `observed` cannot have ended as it did while the name `at` leads where it does now.
     pub(super) fn belies(&self, observed: &Observed, at: &Place) -> bool {
         let is_taken = || self.find(at).is_some();
         match (observed.call.bare(), &observed.ending) {
+            (Call::AtOnce(_, reads), _) => reads.iter().any(|read| self.belies(read, at)),
             (Call::Lookup(it), Ending::Ok(Output::Found(seen))) if it == at => {
                 self.find(at) != Some(seen.tag)
             }

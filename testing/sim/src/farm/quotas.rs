@@ -61,7 +61,9 @@ impl Farm {
     }
 
     fn rename_across(&mut self, node: NodeId, from: InodeId, to: InodeId, name: &'static str) -> Result<()> {
-        self.answer(node, async move |it| it.rename(from, name.into(), to, name.into(), Rename::Replace).await)
+        self.answer(node, async move |it| {
+            it.rename(from, name.into(), to, name.into(), Rename::Replace).await
+        })
     }
 }
 
@@ -164,7 +166,9 @@ fn a_tree_in_use_is_counted_exactly_while_servers_crash_and_lose_their_disks() {
                 }
                 (4..=6, Some(index)) => {
                     let (from, name) = (files[index].0, Bytes::from(files[index].1.clone()));
-                    match farm.answer(node, async move |it| it.rename(from, name.clone(), dir, name, Rename::Replace).await) {
+                    match farm.answer(node, async move |it| {
+                        it.rename(from, name.clone(), dir, name, Rename::Replace).await
+                    }) {
                         Ok(()) => files[index].0 = dir,
                         refused => assert!(refused == Err(Error::OtherProject) && step >= 200, "{refused:?}"),
                     }

@@ -148,6 +148,30 @@ fn a_lost_exchange_leaves_its_source_in_place() {
     });
 }
 
+/// In crowded directories a home makes the exchange, and so its own mount hears of it while the call is under way.
+#[test]
+fn a_directory_has_a_path_throughout_this_machines_exchange_of_it() {
+    let cluster = cluster("mkdir -p queue/job done");
+    let [done, job] = ["done", "queue/job"].map(|name| cluster.path(0, name));
+    // The call lasts until the other machine has followed it.
+    let [held, _followed] = [0, 1].map(|mount| hold(&cluster.path(mount, "done")));
+    let churn = |mount| {
+        for name in ["busy", "queue/busy"].map(|name| cluster.path(mount, name)) {
+            _ = (symlink("x", &name), fs::remove_file(&name));
+        }
+    };
+    let watch = || {
+        let path = shown_path(&held);
+        assert!(path.ends_with("done") || path.ends_with("job"), "{path:?}");
+        thread::sleep(Duration::from_micros(200));
+    };
+    let exchanges = || {
+        (0..15).for_each(|_| churn(0));
+        (0..200).for_each(|_| renameat_with(CWD, &done, CWD, &job, RenameFlags::EXCHANGE).unwrap());
+    };
+    beside(|| churn(1), || beside(watch, exchanges));
+}
+
 #[test]
 fn a_rename_that_looks_like_a_loop_detaches_no_mount() {
     if !may_switch_user() {

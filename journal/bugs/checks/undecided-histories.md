@@ -15,3 +15,11 @@ share names. Every order that is found is still checked call by call against the
 **The result.** Built into the code of that time, the checker finds an order for all seven [undecided seeds](../../decisions/simulator.md) and four later ones, each within seconds. Only one needs a narrower search.
 
 **The tests.** `a_crowd_of_crashed_calls_on_names_is_decided_by_what_later_calls_find` and `a_long_history_needs_no_deep_stack`.
+
+## A wrong guess about `chmod`s
+
+Seed 2362 of the run with snapshots searched for over ten minutes, and we blamed the snapshots. But the search that was slow was the one without them. Four `chmod`s of a directory overlapped, and the first to return had come last.
+Only a stranger's rename, forty calls later, showed that the directory was not sticky. Every search met its 2,000,000 dead ends among the replaces in between, and all fourteen would have taken an hour.
+
+After a `chmod`, the narrower searches now look for a call that its mode would have forbidden. The looks ahead also see what a snapshot has shown. And a search gives up after 100,000 dead ends, which still counts as a failure.
+The test is `a_wrong_order_of_two_chmods_is_not_tried_with_every_order_of_a_crowd`.

@@ -21,9 +21,7 @@ use crate::call::{Call, Ending, Handle, Observed, Output, Place};
 
 /// How many dead ends each search may meet, in a first round and in a second. Giving up counts as a failure, so that no history
 /// passes unchecked.
-const DEAD_ENDS_MAX: [usize; 2] = [20_000, 2_000_000];
-/// The same for a history with snapshots, whose calls have been explained without them already.
-const DEAD_ENDS_WITH_SNAPSHOTS_MAX: [usize; 2] = [20_000, 100_000];
+const DEAD_ENDS_MAX: [usize; 2] = [20_000, 100_000];
 /// How many doubtful calls may take effect in a row, in each of the searches that limit this.
 const ROWS: RangeInclusive<usize> = 1..=6;
 /// How many of the calls that take one name away a look ahead considers.
@@ -65,8 +63,7 @@ pub(crate) fn linearizable<'a>(
     let mut calls: Vec<&Observed> = history.into_iter().filter(matters).collect();
     calls.sort_by_key(|observed| observed.end);
     let mut best = 0;
-    let has_snapshots = calls.iter().any(|observed| matches!(observed.call, Call::AtOnce(..)));
-    for dead_ends_max in if has_snapshots { DEAD_ENDS_WITH_SNAPSHOTS_MAX } else { DEAD_ENDS_MAX } {
+    for dead_ends_max in DEAD_ENDS_MAX {
         for orders in Orders::each() {
             let mut search = Search::new(&calls, orders);
             match search.run(Reference::new(top), dead_ends_max) {
@@ -182,8 +179,11 @@ impl<'a> Search<'a> {
     fn place(&mut self, choice: Choice, position: &Position) -> Option<Position> {
         let next = self.after(choice, position)?;
         self.placed[choice.index()] = true;
-        let mut places = self.calls[choice.index()].call.places();
-        let stranded = places.find_map(|place| self.stranded_by(place, &next.state));
+        let call = &self.calls[choice.index()].call;
+        let stranded = match call.bare() {
+            Call::SetMode(dir, _) => self.forbidden_by(*dir, &next.state),
+            _ => call.places().find_map(|place| self.stranded_by(place, &next.state)),
+        };
         self.best = self.best.max(stranded.unwrap_or(0));
         let is_open = stranded.is_none() && self.tried.insert(FxBuildHasher.hash_one((&self.placed, &next)));
         self.placed[choice.index()] = is_open;
@@ -222,6 +222,28 @@ impl<'a> Search<'a> {
         let stranded = first.filter(|first| !self.able_to_precede(*first).any(helps));
         // A rename between two links of one file leaves both, so only a search that need not try every order may count on it.
         stranded.or_else(|| self.unsupplied(place, is_taken).filter(|_| self.orders != Orders::All))
+    }
+
+    /// A call that has taken a name out of a directory, although no mode that this can still have by then allows it. A rename
+    /// between two links of one file needs no right, so only a search that need not try every order may count on this.
+    fn forbidden_by(&self, dir: Handle, state: &Reference) -> Option<usize> {
+        let is_forbidden = |&index: &usize| {
+            let taker = self.calls[index];
+            let Call::As(user, call) = &taker.call else { return false };
+            let Some(place) = call.places().find(|at| at.dir == dir && has_taken_away(taker, *at)) else {
+                return false;
+            };
+            let sets_mode = |other: &&Observed| {
+                matches!(other.call.bare(), Call::SetMode(it, _) | Call::SetGroup(it, _) if *it == dir)
+                    && !changes_nothing(other)
+            };
+            let chmods = || self.able_to_precede(index).filter(sets_mode);
+            let may_stay = chmods().all(|chmod| was_cut_short(chmod) || chmod.end > taker.start);
+            !self.able_to_precede(index).any(|other| may_change(other, place))
+                && (!may_stay || state.guards(place, *user))
+                && chmods().all(|chmod| state.after(chmod).is_some_and(|next| next.guards(place, *user)))
+        };
+        self.unplaced().filter(|_| self.orders != Orders::All).find(is_forbidden)
     }
 
     /// One of the next calls to take a name away, if too few calls can have made that name by then.
@@ -442,6 +464,17 @@ mod tests {
         let list = |letters: &[u8]| [(Call::List(Handle::ROOT), Ending::Ok(Output::Letters(letters.into())))];
         assert!(holds(&[&creates, &lookups, &unlinks, &list(b"a")]));
         assert!(holds(&[&creates, &lookups, &unlinks, &list(&[b'a', 220])]));
+    }
+
+    /// Only a rename behind forty others shows that the `chmod` which has returned first came last.
+    #[test]
+    fn a_wrong_order_of_two_chmods_is_not_tried_with_every_order_of_a_crowd() {
+        let set = |mode| (Call::SetMode(Handle::ROOT, mode), DONE);
+        let creates = Vec::from_iter(drafts().map(|(at, new)| create(at, new)));
+        let by_stranger = [(Call::As(crate::call::User { uid: 7, gid: 7 }, Box::new(Call::Unlink(A))), DONE)];
+        let publishes = Vec::from_iter(drafts().map(|(at, _)| (Call::Rename(at, B, Rename::Replace), DONE)));
+        assert!(holds(&[&creates, &[set(0o777), set(0o1777)], &publishes, &by_stranger]));
+        assert!(!holds(&[&[set(0o777)], &[set(0o1777)], &by_stranger]));
     }
 
     #[test]

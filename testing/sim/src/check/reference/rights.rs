@@ -43,4 +43,9 @@ impl Reference {
         };
         reasons.into_iter().flatten().collect()
     }
+
+    /// Whether the mode of its directory keeps a user from taking a name away.
+    pub(in crate::check) fn guards(&self, at: Place, user: User) -> bool {
+        !self.denials(user, &Call::Unlink(at)).is_empty()
+    }
 }

@@ -114,7 +114,7 @@ forms! {
         #[default] 11 format: u32, 12 number: Sparse<u64>, 13 wal_firsts: Sparse<[u64; 2]>,
         14 level: Sparse<Level>, 20 next_drive_segment: Sparse<u64>,
         21 used_numbers: Option<Vec<Range<u64>>>, 22 young_tombstones: Sparse<Vec<InodeRow>>,
-        180 uses: Sparse<Map<ProjectId, Use>>,
+        27 uses: Sparse<Map<ProjectId, Use>>,
     }
     pub(crate) struct SegmentRow for segments::SegmentRow {
         0 number: u64, 1 live_bytes: u64, 2 length: u64, 3 drive: Option<DriveId>,

@@ -61,20 +61,23 @@ use_samba() {
 use_ganesha() {
   rpcbind
   follow_guide
-  local share=nfs://192.0.2.1/mnt/studio version
+  local share=nfs://192.0.2.1/mnt/studio
   await nfs-ls $share
+  mkdir -m 777 "$other/shot"
+  nfs-cp plate "$share/shot/plate?uid=1000"
+  cmp plate "$other/shot/plate"
+  # Debian 12's libnfs can send only small writes in version 4.
+  nfs-cp /etc/passwd "$share/shot/notes?version=4&uid=1000"
+  cmp /etc/passwd "$other/shot/notes"
   for version in 3 4; do
-    mkdir -m 777 "$other/$version"
-    nfs-cp plate "$share/$version/plate?version=$version&uid=1000"
-    cmp plate "$other/$version/plate"
-    echo more | tee -a plate >>"$other/$version/plate"
-    nfs-cat "$share/$version/plate?version=$version&uid=1000" | cmp plate
+    echo more | tee -a plate >>"$other/shot/plate"
+    nfs-cat "$share/shot/plate?version=$version&uid=1000" | cmp plate
   done
 
   # A client is in the middle of a file when its gateway dies, and comes back on a mount that has never seen that file.
-  cp plate /mnt/studio/3/late
+  cp plate /mnt/studio/shot/late
   mkfifo pipe
-  nfs-cat "$share/3/late" >pipe &
+  nfs-cat "$share/shot/late" >pipe &
   exec 3<pipe
   dd bs=4096 count=1 status=none of=copy <&3
   kill -KILL %ganesha

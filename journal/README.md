@@ -39,6 +39,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [forecasting-hidden-writes](decisions/forecasting-hidden-writes.md) | Forecasting a hidden write | superseded |
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
 | [fuseblk](decisions/fuseblk.md) | Mounting as `fuseblk`, so that `syncfs` waits | current |
+| [gateways](decisions/gateways.md) | Gateways use the mount, and a handle is an inode's id | current |
 | [glances](decisions/glances.md) | What a request costs the mount | current |
 | [hand-overs](decisions/hand-overs.md) | A home with a queue hands groups over | current |
 | [handoff](decisions/handoff.md) | Handing the lock on, and what goes in a record | current |
@@ -93,6 +94,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
 | [purges-beside-commits](decisions/purges-beside-commits.md) | A purge of the index holds no commit up | current |
 | [putting-back](decisions/putting-back.md) | When a salvage puts a version back | superseded |
+| [quotas](decisions/quotas.md) | A quota is a number in each inode, and the stores count | current |
 | [read-leases](decisions/read-leases.md) | Read leases | current |
 | [readers-locks](decisions/readers-locks.md) | File locks for a read-only credential | current |
 | [receipts](decisions/receipts.md) | Receipts | current |

@@ -23,3 +23,7 @@ Only a stranger's rename, forty calls later, showed that the directory was not s
 
 After a `chmod`, the narrower searches now look for a call that its mode would have forbidden. The looks ahead also see what a snapshot has shown. And a search gives up after 100,000 dead ends, which still counts as a failure.
 The test is `a_wrong_order_of_two_chmods_is_not_tried_with_every_order_of_a_crowd`.
+
+That gets the search past the `chmod`s, but it gives up further on, at another guess among those replaces. So we gave that seed's calls on names, modes and link counts to Z3: a time for each call, and for each name that
+it reads, the latest writer before it. **An order exists.** Z3 finds one in seconds, and finds none once either of two answers is altered. That seed's snapshots were thus never compared, and its timing has changed since.
+A solver would be the better second round, if such seeds become common.

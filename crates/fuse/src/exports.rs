@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo};
 use sixfold_fs::ops::ListPointers;
-use sixfold_fs::{DEPTH_MAX, Found};
+use sixfold_fs::{DEPTH_MAX, Detail, Found};
 use sixfold_protocol::InodeId;
 
 use crate::failure::Result;
@@ -48,7 +48,7 @@ impl Mount {
         if node == INodeNo::ROOT {
             return Ok(self.entry_reply(node, inode, attrs, began));
         }
-        let found = Found { inode, stamp: Default::default(), attrs, has_only_permissions: false };
+        let found = Found { inode, stamp: Default::default(), attrs, detail: Detail::Attrs };
         self.lookup_reply(node, found, began, thread).await
     }
 

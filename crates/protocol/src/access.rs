@@ -71,6 +71,8 @@ impl Query {
             | Self::Debts(_)
             | Self::Arrears(_)
             | Self::Stints { .. }
+            | Self::CopyMany(_)
+            | Self::Owed(_)
             | Self::Kept(..)
             | Self::Uses(Some(_))
             | Self::Probe(_)

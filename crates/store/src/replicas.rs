@@ -116,6 +116,15 @@ impl Counts {
     }
 }
 
+/// Adds an inode to the sums that a mark keeps.
+pub(crate) fn count_in(mark: &mut Mark, row: InodeRow) -> Result<()> {
+    let inode = row.inode;
+    let state = state_in(row, inode)?;
+    mark.counts.replace(Counts::default(), Counts::of(inode, &state));
+    Charge::default().replace(Charge::of(state.replica()), &mut mark.uses);
+    Ok(())
+}
+
 /// The XOR of the digests of a bucket's inodes that come before `next`.
 #[derive(Default)]
 struct Audit {

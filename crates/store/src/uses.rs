@@ -8,7 +8,7 @@ use sixfold_protocol::project::{Use, Uses};
 use crate::Replica;
 
 /// What one inode adds to its project, if it is in one.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Charge(Option<(ProjectId, Use)>);
 
 impl Charge {

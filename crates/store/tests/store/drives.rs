@@ -1,6 +1,7 @@
 //! Fragments move to drives, and no drive's fault costs more than what was on it.
 
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use sixfold_disk::{DriveFault, MemoryBay, MemoryDisk, MemoryDrive};
@@ -9,7 +10,9 @@ use sixfold_protocol::entry::{Change, Extent, FragmentRange};
 use sixfold_protocol::id::Era;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::{FRAGMENT, InodeId, Instant, STRIPE, ServerId};
-use sixfold_store::{At, FolderBay, FolderDisk, Identity, Options, Patch, Standing, Store, WalRecord};
+use sixfold_store::{
+    At, FolderBay, FolderDisk, Identity, Options, Patch, Standing, Store, WalRecord, convert_to_drive,
+};
 
 use crate::support::*;
 
@@ -93,7 +96,7 @@ impl Rig {
         for _ in 0..60 {
             self.store.verify_more();
             self.pass(1);
-            while let Some((inode, stripes)) = self.store.poll_damaged() {
+            while let Some((inode, stripes)) = self.store.poll_owed() {
                 count += stripes.end - stripes.start;
                 let extents = vec![Extent { stripes: stripes.clone(), version: version(1).stripe_version() }];
                 let fragments = [(stripes.start, fragments(stripes, 0))].into_iter().collect();
@@ -125,6 +128,49 @@ fn files_that_were_written_side_by_side_come_to_lie_in_long_pieces_on_all_drives
     rig.restart();
     rig.assert_whole();
     assert!(rig.bays.iter().map(MemoryBay::reads).sum::<u64>() <= STRIPES / 256 + 1);
+}
+
+#[test]
+fn a_stream_costs_a_drive_one_request_for_each_piece_and_a_lone_read_only_itself() {
+    let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+    let bay = disk.add_bay();
+    bay.swap(Some(MemoryDrive::new(IDENTITY, 0)));
+    let mut store = open_with(disk, Options { piece_bytes: 8 << 20, ..OPTIONS() });
+    write_file(&mut store, FILE, 0..3 * STRIPES);
+    pass(&mut store, &mut now, 60);
+    read(&mut store, FILE, 1000..1256);
+    read(&mut store, FILE, 2000..2256);
+    assert_eq!(bay.reads(), 2);
+    for first in (0..3 * STRIPES).step_by(256) {
+        assert!(joined(&read(&mut store, FILE, first..first + 256)) == fragments(first..first + 256, 0));
+    }
+    assert_eq!(bay.reads(), 2 + 2);
+}
+
+#[test]
+fn a_frame_at_rest_has_a_row_for_each_mebibyte_whatever_the_size_of_its_writes() {
+    for call in [2, 32, 256] {
+        let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+        disk.add_bay().swap(Some(MemoryDrive::new(IDENTITY, 0)));
+        let mut store = open_with(disk.clone(), Options { piece_bytes: 8 << 20, ..OPTIONS() });
+        for (seq, first) in (1..).zip((0..STRIPES).step_by(call)) {
+            let (stripes, metadata) = (first..first + call as u64, Metadata { stripes: STRIPES, ..alive() });
+            let runs = [(first, fragments(stripes.clone(), 0))].into_iter().collect();
+            let change =
+                Change { metadata, runs, sequel: Some(Extent { stripes, version: 7 }), ..Change::default() };
+            [FILE, OTHER]
+                .into_iter()
+                .for_each(|file| sync(&mut store, file, WalRecord::Learn(entry(seq, change.clone()))));
+        }
+        pass(&mut store, &mut now, 60);
+        let before = disk.rows_read();
+        assert!(joined(&read(&mut store, FILE, 0..STRIPES)) == fragments(0..STRIPES, 0));
+        assert!(
+            disk.rows_read() - before <= STRIPES / 256 + 2,
+            "{} rows after calls of {call} stripes",
+            disk.rows_read() - before
+        );
+    }
 }
 
 #[test]
@@ -171,6 +217,9 @@ fn a_lost_drive_costs_just_what_it_held_and_is_no_loss_of_data() {
         assert!(
             rig.store.may_lack_fragments() && rig.store.drives().iter().any(|drive| drive.owed_bytes > 0)
         );
+        read(&mut rig.store, FILE, 0..STRIPES);
+        assert_eq!(rig.store.poll_damaged(), None, "a restart would have to read every fragment");
+        while rig.store.poll_owed().is_some() {}
         assert_eq!(rig.rebuild(), held);
         assert!(!rig.store.may_lack_fragments() && rig.store.superblock().loss.is_none());
         assert_eq!((rig.on_flash(), rig.store.drives().len()), (0, 4));
@@ -399,4 +448,50 @@ fn the_scrub_gets_through_the_drives_in_time_however_small_the_writes_were() {
         run_jobs(&mut store);
     }
     assert_eq!(store.stats().damaged_fragments, STRIPES);
+}
+
+/// The file lies across two segments, and the second has a prepared entry too.
+#[test]
+fn a_data_folder_becomes_a_drive_that_can_be_freed_and_drained_while_no_vote_rests_on_it() {
+    const LONG: u64 = 270_000;
+    let (top, mut now) = (tempfile::tempdir().unwrap(), Instant(0));
+    let [data, rack, old, new] = ["data", "rack", "rack/old", "rack/new"].map(|name| top.path().join(name));
+    let mut store = open_with(FolderDisk::open(&old).unwrap(), OPTIONS());
+    write_file(&mut store, OTHER, 0..STRIPES);
+    for first in (0..LONG).step_by(10_000) {
+        write_file(&mut store, FILE, first..first + 10_000);
+        run_jobs(&mut store);
+    }
+    sync(&mut store, OTHER, WalRecord::Accept(write(2, 0..64)));
+    drop(store);
+    [&data, &new].into_iter().for_each(|folder| std::fs::create_dir(folder).unwrap());
+    assert_eq!(convert_to_drive(&old, &data).unwrap(), IDENTITY);
+    assert!(convert_to_drive(&old, &data).is_err() && FolderDisk::identify(&old).is_err());
+
+    let open = |rack| {
+        open_with(
+            FolderDisk::open(&data).unwrap().with_drives(rack),
+            Options { piece_bytes: 8 << 20, ..OPTIONS() },
+        )
+    };
+    let mut store = open(None);
+    assert_eq!((store.superblock().loss, store.replica(OTHER).unwrap().prepared.len()), (None, 1));
+    drop(store);
+    let mut store = open(Some(&rack));
+    store.set_standing(Standing::Intact);
+    let oldest = std::fs::read_dir(&old).unwrap().next().unwrap().unwrap().path().join("extents-00000000");
+    let before = oldest.metadata().unwrap().blocks();
+    sync(&mut store, OTHER, delete(2));
+    pass(&mut store, &mut now, 10);
+    assert!(before - oldest.metadata().unwrap().blocks() >= 2 * STRIPES);
+
+    FolderBay::format(&new, IDENTITY, None).unwrap();
+    FolderBay::set_draining(&old, FolderBay::label(&old).unwrap().unwrap(), true).unwrap();
+    pass(&mut store, &mut now, 120);
+    std::fs::remove_dir_all(&old).unwrap();
+    for first in (0..LONG).step_by(10_000) {
+        assert!(
+            joined(&read(&mut store, FILE, first..first + 10_000)) == fragments(first..first + 10_000, 0)
+        );
+    }
 }

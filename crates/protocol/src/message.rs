@@ -19,6 +19,7 @@ use crate::item::{Key, Page};
 use crate::level::Release;
 use crate::metadata::Metadata;
 use crate::progress::{Progress, SetProgress};
+use crate::project::Overdrawn;
 use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
 use crate::reference::{Audiences, Change, Flags, Notice, Notified};
@@ -427,6 +428,8 @@ pub enum Reply {
     Lineage(Box<Lineage>),
     /// What the server knows of the eras. Sent before the welcome unless that is nothing, and when it changes.
     Eras(Eras),
+    /// The volume has quotas, and these projects have reached theirs.
+    Quotas(Box<Overdrawn>),
     /// The peer that this server finds much slower than the rest, if any. Sent when that changes, and to a new session if
     /// there is one.
     Lagging(Option<ServerId>),

@@ -13,6 +13,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::KeyedHasher;
 use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::metadata::Life;
+use sixfold_protocol::project::Uses;
 use sixfold_protocol::query::{BUCKETS, bucket_of};
 
 use crate::checkpoint::{Hole, Mark};
@@ -25,6 +26,7 @@ use crate::state::{InodeRow, Rows, State};
 use crate::storage::Storage;
 use crate::tombstones::{QueueChange, TombstoneBatch, TombstoneQueue};
 use crate::used_numbers::UsedNumbers;
+use crate::uses::Charge;
 use crate::{Aside, Options};
 
 /// For each inode that comes into the cache, this many are considered for eviction.
@@ -62,6 +64,7 @@ pub(crate) struct Replicas {
     /// By the ids under which they are kept.
     asides: BTreeMap<InodeId, Aside>,
     counts: Counts,
+    pub(crate) uses: Uses,
     /// How often any inode's committed version has changed since the store was opened.
     commits: u64,
     /// No inode that has left the cache had a later [`Cached::last_commit`].
@@ -118,6 +121,7 @@ pub(crate) fn count_in(mark: &mut Mark, row: InodeRow) -> Result<()> {
     let inode = row.inode;
     let state = state_in(row, inode)?;
     mark.counts.replace(Counts::default(), Counts::of(inode, &state));
+    Charge::default().replace(Charge::of(state.replica()), &mut mark.uses);
     Ok(())
 }
 
@@ -239,6 +243,7 @@ impl Replicas {
             unsettled_changes: BTreeMap::new(),
             tombstones: TombstoneQueue::new(mark.queued_tombstones.clone(), options),
             counts: mark.counts,
+            uses: mark.uses.clone(),
             commits: 0,
             last_evicted_commit: 0,
         };
@@ -286,7 +291,9 @@ impl Replicas {
         cached.due = due;
         let state = Arc::make_mut(&mut cached.state);
         let (was_unsettled, committed) = (state.is_unsettled(), state.replica().replica_state.committed);
+        let old_charge = Charge::of(state.replica());
         change(state);
+        let charge = Charge::of(state.replica());
         cached.next_rows = state.rows();
         let aside = state.aside();
         let is_commit = state.replica().replica_state.committed != committed;
@@ -303,6 +310,7 @@ impl Replicas {
             audit.digest ^= old_digest ^ digest;
         }
         self.counts.replace(old_counts, counts);
+        old_charge.replace(charge, &mut self.uses);
         if counts.inodes > old_counts.inodes {
             self.used_numbers.add(inode);
         }

@@ -304,6 +304,7 @@ impl Client {
             // The home has rights there that its mount lacks.
             Some(_) if inode.is_counter() => return Err(Error::NotPermitted),
             Some(errand) if request.answer.is_some() => {
+                errand.check_home(self)?;
                 return errand.decide(request, self.confirm_far_votes().await?).await;
             }
             _ => {}

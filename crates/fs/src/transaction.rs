@@ -310,6 +310,7 @@ impl Lessons {
         };
         let shares = *shares && self.losses < PLACES_MAX.min(self.aborts + HOLD_AFTER);
         let turn = client.coordinator().lines.await_turn(target, shares).await;
+        errand.check_home(client)?;
         errand.check_time(client.now()).map(|()| Some(turn))
     }
 

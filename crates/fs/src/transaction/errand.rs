@@ -82,6 +82,8 @@ pub(crate) struct Errand {
     arrived_at: Instant,
     deadline: Instant,
     has_begun: AtomicBool,
+    /// It came to the directory's home, and not from a mount that cannot reach that.
+    came_to_home: bool,
     /// Absent once the mount has had its answer. It stays locked while the anchor votes.
     open: Mutex<Option<Open>>,
 }
@@ -111,6 +113,7 @@ impl Client {
             arrived_at: self.now(),
             deadline: request.deadline(),
             has_begun: AtomicBool::new(false),
+            came_to_home: self.is_home_of(dir),
             open: Mutex::new(Some(Open { request, made: None })),
         });
         let home = caller.on(errand.clone());
@@ -163,6 +166,11 @@ impl Errand {
         }
         self.has_begun.store(true, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Fails once the directory has another home, from which each further step would take the lock.
+    pub(crate) fn check_home(&self, home: &Client) -> Result<()> {
+        if self.came_to_home && !home.is_home_of(self.dir) { Err(HANDED_BACK) } else { Ok(()) }
     }
 
     /// Fails unless the home may have these inodes vote.

@@ -22,6 +22,14 @@ impl Sessions {
         homes
     }
 
+    /// Whether this client is inside the first server of an inode's order that takes calls.
+    pub(crate) fn is_home_of(&self, inode: InodeId, now: Instant) -> bool {
+        self.config.host.filter(|host| host.set() == inode.set()).is_some_and(|host| {
+            let mut homes = self.homes(inode).into_iter().map(|slot| inode.set().server(slot));
+            homes.find(|&home| self[home].is_answering() && !self.passes_over(home, now)) == Some(host)
+        })
+    }
+
     /// On a home, by slot, the queue of each peer's home that would take a group.
     pub(crate) fn queues_of_peers(&self, now: Instant) -> [Option<Duration>; SET_SIZE] {
         std::array::from_fn(|slot| {

@@ -81,6 +81,9 @@ pub struct Figures {
     pub max_ms: f64,
     /// The mean time of one that was served, without its wait for its thread's earlier calls.
     pub own_ms: f64,
+    /// The longest such time, of any.
+    #[serde(default)]
+    pub own_max_ms: f64,
 }
 
 /// Processor time on the machines that ran the load.
@@ -171,8 +174,18 @@ impl Report {
     }
 
     fn write_table(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let columns =
-            ["count", "per second", "served %", "MB/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms", "own ms"];
+        let columns = [
+            "count",
+            "per second",
+            "served %",
+            "MB/s",
+            "p50 ms",
+            "p99 ms",
+            "p99.9 ms",
+            "max ms",
+            "own ms",
+            "own max",
+        ];
         let floor_columns = self.floor.iter().flat_map(|_| ["floor p99", "x floor"]);
         write!(out, "{:<17}", "operation")?;
         columns.into_iter().chain(floor_columns).try_for_each(|column| write!(out, "{column:>11}"))?;
@@ -362,6 +375,7 @@ impl Figures {
             p999_ms,
             max_ms,
             own_ms: count.took.as_secs_f64() * 1e3 / count.served.max(1) as f64,
+            own_max_ms: count.took_max.as_secs_f64() * 1e3,
         }
     }
 }
@@ -374,7 +388,7 @@ impl fmt::Display for Figures {
             "{:>11}{:>11.1}{share:>11}{:>11.1}",
             self.served, self.per_second, self.megabytes_per_second
         )?;
-        [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms, self.own_ms]
+        [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms, self.own_ms, self.own_max_ms]
             .iter()
             .try_for_each(|ms| write!(out, "{ms:>11.3}"))
     }

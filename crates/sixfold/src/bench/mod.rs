@@ -2,6 +2,7 @@
 
 mod crowd;
 mod distance;
+mod faults;
 mod nodes;
 mod own_cluster;
 mod unmounted;
@@ -16,9 +17,11 @@ use std::{fs, thread};
 use anyhow::{Context, Result, anyhow, ensure};
 use sixfold_bench::{Cost, Floor, Report, Stage, Workload};
 use sixfold_cluster::{Access, credential_path};
+use sixfold_protocol::SET_SIZE;
 use sixfold_protocol::access::Role;
 
 use self::crowd::Crowd;
+use self::faults::{Fault, Trouble};
 use self::nodes::Nodes;
 use self::own_cluster::OwnCluster;
 use crate::process::{on_termination, say};
@@ -51,6 +54,13 @@ pub(crate) struct Args {
     /// Stop this server of its own cluster for 10 ms in every 20, while the load runs.
     #[arg(long, value_name = "I", conflicts_with = "mounts")]
     slow_server: Option<usize>,
+    /// Inflict this on its own cluster in the middle half of the load, and afterwards demand that it heals and passes `fsck`.
+    #[arg(long, conflicts_with_all = ["mounts", "volume"], requires_if("far", "round_trip"))]
+    fault: Option<Fault>,
+    /// The fault's victims are the servers with this place in their sets.
+    #[arg(long, value_name = "SLOT", requires = "fault", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u8).range(..SET_SIZE as i64))]
+    victim: u8,
     /// Also write the report to this file, as JSON.
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
@@ -61,7 +71,19 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let Args { load, cluster, without_fuse, volume, nodes, round_trip, slow_server, save, floor } = args;
+    let Args {
+        load,
+        cluster,
+        without_fuse,
+        volume,
+        nodes,
+        round_trip,
+        slow_server,
+        fault,
+        victim,
+        save,
+        floor,
+    } = args;
     load.mounts.iter().try_for_each(|mount| trust::check_mount_point(mount))?;
     let read = |path: PathBuf| {
         trust::check_file(&path)?;
@@ -104,7 +126,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
     thread::Builder::new().name("bench".into()).spawn(move || {
         // The whole cluster is about to go, so removing the files one by one would only waste time.
         let load = sixfold_bench::Args { keep: true, ..load };
-        let bench = Bench { cluster: &measured, without_fuse, slow_server };
+        let mounts = if without_fuse { 0 } else { load.mounts_needed() };
+        let trouble = fault.map(|fault| Trouble { cluster: &measured, fault, slot: victim.into(), mounts });
+        let bench = Bench { cluster: &measured, without_fuse, slow_server, trouble };
         drop(end.send(match load.workload {
             Workload::Peak => bench.peak_from_cold(load, wants_floor),
             _ => bench.start_and_measure(&load),
@@ -139,6 +163,7 @@ struct Bench<'a> {
     cluster: &'a OwnCluster,
     without_fuse: bool,
     slow_server: Option<usize>,
+    trouble: Option<Trouble<'a>>,
 }
 
 impl Bench<'_> {
@@ -169,13 +194,39 @@ impl Bench<'_> {
         let clients = self.start(load.mounts_needed())?;
         let nodes = Nodes::find(self.cluster.dir())?;
         let _slowed = self.slow_server.map(|server| nodes.slow_down(server)).transpose()?;
-        measure(load, &clients, Some(&nodes))
+        let Some(trouble) = self.trouble else { return measure(load, &clients, Some(&nodes)) };
+        let (begin, begun) = mpsc::channel();
+        let report = thread::scope(|scope| {
+            let (warm_up, quarter) =
+                (Duration::from_secs(load.warm_up), Duration::from_secs(load.seconds) / 4);
+            let troubled = scope.spawn(move || {
+                begun.recv().map_or(Ok(()), |()| {
+                    thread::sleep(warm_up + quarter);
+                    trouble.inflict(2 * quarter)
+                })
+            });
+            let report = measure_and_tell(load, &clients, Some(&nodes), move || _ = begin.send(()));
+            troubled.join().expect("a panic ends the process").context("the fault has gone wrong").and(report)
+        })?;
+        self.cluster.await_health()?;
+        self.cluster.check_tree().map(|()| report)
     }
 }
 
 fn measure(load: &sixfold_bench::Args, clients: &Clients, nodes: Option<&Nodes>) -> Result<Option<Report>> {
+    measure_and_tell(load, clients, nodes, || ())
+}
+
+/// `tell` is first called just before the load begins.
+fn measure_and_tell(
+    load: &sixfold_bench::Args,
+    clients: &Clients,
+    nodes: Option<&Nodes>,
+    tell: impl Fn(),
+) -> Result<Option<Report>> {
     let readings = RefCell::new(Vec::new());
     let report = sixfold_bench::run(load, clients.tops(), &|| {
+        tell();
         readings.borrow_mut().extend(nodes.map(|nodes| (Instant::now(), nodes.servers_processor_seconds())));
         let mut costs = nodes.map(Nodes::costs).unwrap_or_default();
         if let Clients::WithoutFuse(crowd) = clients {

@@ -41,14 +41,15 @@ impl Nodes {
         Ok(Self(nodes))
     }
 
+    /// Each server's number and process.
+    pub(super) fn servers(&self) -> impl Iterator<Item = (usize, process::Pid)> {
+        self.0.iter().filter_map(|node| node.id.zip(process::Pid::from_raw(node.pid.as_raw())))
+    }
+
     /// Leaves a server half of the time, until the result is dropped.
     pub(super) fn slow_down(&self, server: usize) -> Result<Sender<()>> {
-        let found = self
-            .0
-            .iter()
-            .find(|node| node.id == Some(server))
-            .and_then(|node| process::Pid::from_raw(node.pid.as_raw()));
-        let pid = found.with_context(|| format!("the cluster has no server {server}"))?;
+        let found = self.servers().find(|&(id, _)| id == server);
+        let (_, pid) = found.with_context(|| format!("the cluster has no server {server}"))?;
         let (keep_on, dropped) = mpsc::channel::<()>();
         thread::spawn(move || {
             while dropped.recv_timeout(SLOW_PHASE) == Err(RecvTimeoutError::Timeout) {

@@ -1,4 +1,4 @@
-//! The cluster that `sixfold bench` starts for itself. It is driven only through the `dev` and `heal` commands, so
+//! The cluster that `sixfold bench` starts for itself. It is driven only through its commands and its folder, so
 //! that it can be another build's.
 
 use std::ffi::OsStr;
@@ -9,6 +9,7 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Advice, fadvise};
+use rustix::process::Pid;
 use sixfold_transport::random;
 
 use crate::trust;
@@ -83,8 +84,33 @@ impl OwnCluster {
         let count = format!("--mounts={mounts}");
         let shape = self.shape.iter().map(String::as_str);
         self.run(&Vec::from_iter(["dev", "up", &count].into_iter().chain(shape)), "--dir", &self.dir)?;
-        self.run(&["heal", "--wait", HEAL_SECONDS], "--volume", &self.volume_file())?;
+        self.await_health()?;
         Ok((0..mounts).map(|index| self.dir.join(format!("mnt/{index}"))).collect())
+    }
+
+    pub(super) fn await_health(&self) -> Result<()> {
+        self.run(&["heal", "--wait", HEAL_SECONDS], "--volume", &self.volume_file())
+    }
+
+    pub(super) fn check_tree(&self) -> Result<()> {
+        self.run(&["fsck"], "--volume", &self.volume_file())
+    }
+
+    /// Starts those that are not running.
+    pub(super) fn start_servers(&self) -> Result<()> {
+        self.run(&["dev", "start", "--servers"], "--dir", &self.dir)
+    }
+
+    /// Returns the new mount's top and process.
+    pub(super) fn add_mount(&self, index: usize) -> Result<(PathBuf, Pid)> {
+        self.run(&["dev", "start", &format!("--mount={index}")], "--dir", &self.dir)?;
+        let pid = fs::read_to_string(self.dir.join(format!("client/{index}/pid")))?.trim().parse()?;
+        Ok((self.dir.join(format!("mnt/{index}")), Pid::from_raw(pid).context("the mount has no process")?))
+    }
+
+    pub(super) fn empty_disk(&self, server: usize) -> Result<()> {
+        let data = self.dir.join(format!("server/{server}/data"));
+        fs::remove_dir_all(&data).with_context(|| format!("cannot remove {}", data.display()))
     }
 
     /// Stops every node, and drops the servers' files from the kernel's cache.
@@ -110,7 +136,7 @@ impl OwnCluster {
 fn run(program: &Path, words: &[&str], flag: &str, path: &Path) -> Result<()> {
     let output = Command::new(program).args(words).args([OsStr::new(flag), path.as_os_str()]).output();
     let output = output.with_context(|| format!("cannot run {}", program.display()))?;
-    let complaint = String::from_utf8_lossy(&output.stderr);
+    let complaint = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "`{} {}` failed: {complaint}", program.display(), words.join(" "));
     Ok(())
 }

@@ -88,6 +88,16 @@ fn bench_starts_and_removes_a_cluster_of_its_own_and_counts_what_peak_costs_it()
 }
 
 #[test]
+fn bench_pauses_a_server_under_its_load_and_tells_the_longest_call() {
+    let place = Cluster::planned();
+    // In a volume of one set, some of the directories' calls must wait for the paused home's lease.
+    let line = "bench rename --seconds 4 --clients 3 --sets 1 --fault pause --json --dir {}";
+    let report: Value = serde_json::from_str(&sixfold(line, &[&place.dir]).succeeded()).unwrap();
+    assert!(report["all"]["own_max_ms"].as_f64() > Some(200.0), "{report}");
+    assert_eq!(place.dir.read_dir().unwrap().count(), 0);
+}
+
+#[test]
 fn bench_adds_a_round_trip_to_its_cluster_and_its_floor_and_slows_a_server() {
     let place = Cluster::planned();
     let line = "bench peak --seconds 1 --clients 3 --library 160 --sets 1 --round-trip 5000 --slow-server 2 --json --dir {}";

@@ -50,6 +50,7 @@ pub(crate) struct Count {
     pub(crate) served: u64,
     pub(crate) bytes: u64,
     pub(crate) took: Duration,
+    pub(crate) took_max: Duration,
     pub(crate) latencies: Latencies,
     /// These two go by the kind that an open loop asked for, since an operation that never ran has no outcome.
     pub(crate) offered: u64,
@@ -141,6 +142,7 @@ impl Tally {
 impl Count {
     fn record(&mut self, sample: &Sample) {
         self.latencies.record(sample.latency.as_nanos() as u64, 1);
+        self.took_max = self.took_max.max(sample.took);
         if sample.served {
             self.served += 1;
             self.bytes += sample.done.bytes;
@@ -152,6 +154,7 @@ impl Count {
         self.served += other.served;
         self.bytes += other.bytes;
         self.took += other.took;
+        self.took_max = self.took_max.max(other.took_max);
         self.offered += other.offered;
         self.offered_and_served += other.offered_and_served;
         self.latencies.0 += &other.latencies.0;

@@ -111,3 +111,23 @@ groups:
         annotations:
           summary: "One request in a hundred takes more than {{ $value | humanizeDuration }}."
           runbook: A slow file
+      - alert: SixfoldMountHangs
+        expr: sixfold_mount_oldest_request_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "A program at {{ $labels.instance }} has been waiting for {{ $value | humanizeDuration }}."
+          runbook: A stuck or dead mount
+      - alert: SixfoldMountIsSilent
+        expr: up{job="sixfold-mount"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mount at {{ $labels.instance }} has stopped, or its machine is off."
+          runbook: A stuck or dead mount
+      - alert: SixfoldMountIsCutOff
+        expr: sixfold_mount_lost_lock_holders > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Every call at {{ $labels.instance }} fails, until {{ $value }} processes let go of a lost file lock."
+          runbook: A mount that a lost lock has cut off

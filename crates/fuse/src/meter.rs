@@ -1,6 +1,7 @@
 //! Counts what programs ask of the mount: in all, for metrics, and lately, for `sixfold top`.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,8 @@ pub struct Totals {
     pub calls: HashMap<&'static str, (u64, Duration)>,
     /// How long requests took, but for those that take file locks, which wait as long as programs like.
     pub latency: Histogram,
+    /// How long the oldest of those that are unanswered has waited.
+    pub oldest_request: Duration,
     /// Requests that failed through a fault of the cluster.
     pub failures: u64,
     /// Bytes that programs read.
@@ -42,6 +45,8 @@ struct Counts {
     totals: Totals,
     usage: Usage,
     files: HashMap<InodeId, (u64, Duration)>,
+    /// When each unanswered request came, and its id.
+    under_way: BTreeSet<(Instant, u64)>,
     waits: Vec<Wait>,
     lost_locks: Vec<LostLock>,
 }
@@ -57,10 +62,35 @@ impl Drop for Waiting {
     }
 }
 
+/// A request is unanswered as long as this lives.
+pub(crate) struct UnderWay(Meter, (Instant, u64));
+
+impl UnderWay {
+    pub(crate) fn elapsed(&self) -> Duration {
+        self.1.0.elapsed()
+    }
+}
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        self.0.0.lock().under_way.remove(&self.1);
+    }
+}
+
 impl Meter {
     /// What has been counted so far.
     pub fn totals(&self) -> Totals {
-        self.0.lock().totals.clone()
+        let Counts { totals, under_way, .. } = &*self.0.lock();
+        let oldest_request = under_way.first().map_or(Duration::ZERO, |(came_at, _)| came_at.elapsed());
+        Totals { oldest_request, ..totals.clone() }
+    }
+
+    pub(crate) fn begin_request(&self, call: &str, id: u64) -> UnderWay {
+        let request = (Instant::now(), id);
+        if !may_wait_for_programs(call) {
+            self.0.lock().under_way.insert(request);
+        }
+        UnderWay(self.clone(), request)
     }
 
     pub(crate) fn note_request(&self, call: &'static str, inode: InodeId, time: Duration) {
@@ -106,7 +136,7 @@ impl Meter {
     }
 
     fn take_usage(&self, span: Duration, handles: &Handles) -> Usage {
-        let Counts { totals, usage, files, waits, lost_locks } = &mut *self.0.lock();
+        let Counts { totals, usage, files, waits, lost_locks, under_way: _ } = &mut *self.0.lock();
         totals.latency.merge(&usage.latency);
         totals.failures += usage.failures;
         totals.read_bytes += usage.read_bytes;

@@ -193,6 +193,11 @@ impl Page {
             Buckets(totals.latency.clone(), MICROS),
         );
         page.add(
+            "mount_oldest_request_seconds",
+            "How long the oldest unanswered request has waited, unless for a file lock",
+            ConstGauge::new(totals.oldest_request.as_secs_f64()),
+        );
+        page.add(
             "mount_failures",
             "Requests that got EIO, EROFS or ENOSPC",
             ConstCounter::new(totals.failures),

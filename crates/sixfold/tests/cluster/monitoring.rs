@@ -111,6 +111,20 @@ fn every_dashboard_query_has_data_and_lost_servers_raise_alerts() {
 }
 
 #[test]
+fn one_program_that_hangs_raises_an_alert_until_it_gets_its_answer() {
+    let cluster = Cluster::up(&format!("--sets 1 --mounts 2 --hard --metrics-port {FIRST_PORT}"));
+    let (prometheus, path) = (Prometheus::start(&cluster), cluster.path(0, "file"));
+    let alerts = r#"ALERTS{alertname="SixfoldMountHangs"}"#;
+    cluster.kill([Node::Server(0), Node::Server(1)]);
+    let writer = std::thread::spawn(move || fs::write(path, "work"));
+    std::thread::sleep(Duration::from_secs(30));
+    eventually("it is raised for that mount alone", || prometheus.has_data(&format!("count({alerts}) == 1")));
+    cluster.dev("start --servers").succeeded();
+    writer.join().unwrap().unwrap();
+    eventually("it has ended", || !prometheus.has_data(alerts));
+}
+
+#[test]
 fn hung_disks_raise_alerts_although_nobody_writes() {
     if !may_switch_user() {
         return;

@@ -57,6 +57,7 @@ impl Validator {
             Request::Ping(asked) => lease(asked),
             Request::Goodbye
             | Request::EndVouch
+            | Request::Doze(_)
             | Request::RenewReadLeases(_)
             | Request::Stints { slot: _, back_from: _ } => Ok(()),
             Request::References { serial: _, references } => {
@@ -328,7 +329,10 @@ fn query(set: SetId, query: &Query) -> Checked {
         Query::Eras(told) => eras(told),
         Query::Cut(_, Cut::Announce(pause)) => ensure(*pause <= PAUSE_MAX, "a cut's pause is too long"),
         Query::Cut(_, Cut::Close | Cut::Open) | Query::Held(..) => Ok(()),
-        Query::RecoveryEntry(inode) | Query::Claims(inode) | Query::Frozen(inode, _) => in_set(set, *inode),
+        Query::RecoveryEntry(inode)
+        | Query::Claims(inode)
+        | Query::Frozen(inode, _)
+        | Query::Kept(inode, _) => in_set(set, *inode),
         Query::Report(report) => usage(report),
     }
 }

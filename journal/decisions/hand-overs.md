@@ -47,7 +47,19 @@ In the simulator, 40 mounts make 1,800 appends and 3,600 `stat`s a second on 36 
 In seed 0 the queue seems to have stayed under the 3 ms that are worth a move. The tests therefore run at half this pace, with messages of 50 µs.
 With all the busy groups on one home, the p50 fell from 5.9 ms in the first two seconds to 2.4, which is that of an even load. At a third of the speed, the p99 was 30 ms in the first three seconds, and then 5.1.
 
-Nothing has been measured on real processes.
+## On real processes
+
+On 42 machines, healthy homes handed groups over 99 times in a minute, so we asked whether the mechanism should stay. One quiet machine of 32 cores ran one set and 200 clients without FUSE, 2 ms apart, with the peak's hot files, own files,
+library, renames and spools at 12,000 a second before the other kinds were left out. Builds with and without hand-overs took turns, and each pair of runs had another victim. These are p99s in ms, by run.
+
+| | Hot writes, without | With | All calls, without | With |
+|---|---|---|---|---|
+| No fault | 40, 22, 21 | 22, 22, 19 | 67, 40, 40 | 39, 40, 36 |
+| One server at half speed | 30, 33, 48 | 28, 23, 36 | 51, 48, 72 | 48, 44, 46 |
+| One server's packets 50 ms late, for 6 s of 12 | 215, 26, 53 | 133, 28, 41 | 191, 53, 119 | 63, 45, 46 |
+
+The very first run met a busy host, so its 40 ms prove nothing. **They stay.** They cost a healthy set nothing that we could see, and keep a server at half speed within twice the healthy p99, which it passed once without them.
+They also ended a far server's slow calls within two seconds, where the peers' verdict once took three. The set was not saturated, and nothing here shows what they do when all homes have queues.
 
 ## What it does not do
 

@@ -37,9 +37,11 @@ Language models wrote the code and the entries, and made every check that they r
 | [exact-sizes](decisions/exact-sizes.md) | Every holder hears of every size | current |
 | [fence](decisions/fence.md) | A fence keeps reads from old sizes, and no size is raised for that | current |
 | [file-locks](decisions/file-locks.md) | File locks that are lost | superseded |
+| [folder-to-drive](decisions/folder-to-drive.md) | A data folder becomes a drive | current |
 | [forecasting-hidden-writes](decisions/forecasting-hidden-writes.md) | Forecasting a hidden write | superseded |
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
 | [fuseblk](decisions/fuseblk.md) | Mounting as `fuseblk`, so that `syncfs` waits | current |
+| [gateways](decisions/gateways.md) | Gateways use the mount, and a handle is an inode's id | current |
 | [gathering](decisions/gathering.md) | A busy server lets its work gather | current |
 | [glances](decisions/glances.md) | What a request costs the mount | current |
 | [hand-overs](decisions/hand-overs.md) | A home with a queue hands groups over | current |
@@ -75,6 +77,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [mount-structure](decisions/mount-structure.md) | The mount's parts, and a link that failed | superseded |
 | [mount](decisions/mount.md) | The mount: a thin layer that lets the kernel assume nothing | current |
 | [names](decisions/names.md) | Names: the lock order and the commit protocol | current |
+| [needless-questions](decisions/needless-questions.md) | What a hot write waits behind, and the questions that the mount no longer asks | current |
 | [no-loans](decisions/no-loans.md) | The kernel remembers no directories | current |
 | [node-records](decisions/node-records.md) | One record for each node, and a kernel that can be simulated | current |
 | [nodes](decisions/nodes.md) | Which kernel inode a lookup gets | current |
@@ -95,6 +98,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
 | [purges-beside-commits](decisions/purges-beside-commits.md) | A purge of the index holds no commit up | current |
 | [putting-back](decisions/putting-back.md) | When a salvage puts a version back | superseded |
+| [quotas](decisions/quotas.md) | A quota is a number in each inode, and the stores count | current |
 | [read-leases](decisions/read-leases.md) | Read leases | current |
 | [readers-locks](decisions/readers-locks.md) | File locks for a read-only credential | current |
 | [receipts](decisions/receipts.md) | Receipts | current |
@@ -102,11 +106,13 @@ Language models wrote the code and the entries, and made every check that they r
 | [relays](decisions/relays.md) | A home runs one step in its caller's name, and relays the others | current |
 | [renames](decisions/renames.md) | A cheaper rename | current |
 | [replica](decisions/replica.md) | The replica, apart from the server | current |
+| [rescued-index](decisions/rescued-index.md) | A damaged index is rescued by buckets | current |
 | [runtime](decisions/runtime.md) | The runtime: one mutex, and whoever holds it sends | current |
 | [salvage](decisions/salvage.md) | A salvage that asks | current |
 | [sealed-memory](decisions/sealed-memory.md) | A lost page lease breaks the seal of SQLite's index | current |
 | [second-claimants](decisions/second-claimants.md) | A server is the process that its peers reach | current |
 | [seeing](decisions/seeing.md) | Seeing from the mounts, evicting by lease, and checking a moving tree | current |
+| [sequences](decisions/sequences.md) | One version for the stripes that are written in order | current |
 | [setting-aside](decisions/setting-aside.md) | When a store is set aside | current |
 | [simulator](decisions/simulator.md) | A simulator that can tell when it is blind | current |
 | [snapshot-eras](decisions/snapshot-eras.md) | A snapshot is the end of an era | current |

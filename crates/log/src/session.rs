@@ -18,6 +18,7 @@ mod leases;
 mod liveness;
 mod overload;
 mod presence;
+mod quotas;
 mod receipts;
 mod rollbacks;
 mod silence;
@@ -139,6 +140,7 @@ pub(crate) struct Session {
     /// Why the server last turned this client away.
     rejected: Option<String>,
     space: Option<Space>,
+    overdrawn: Option<Box<sixfold_protocol::project::Overdrawn>>,
 }
 
 impl Session {

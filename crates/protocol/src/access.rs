@@ -62,14 +62,19 @@ impl Query {
             {
                 Role::Client
             }
-            Self::Health | Self::Report(_) | Self::Frozen(..) | Self::ReadFrozen(..) => Role::ReadOnly,
+            Self::Health | Self::Report(_) | Self::Frozen(..) | Self::ReadFrozen(..) | Self::Uses(None) => {
+                Role::ReadOnly
+            }
             Self::Greet(_)
             | Self::Testimony
             | Self::Ledger(_)
             | Self::Debts(_)
             | Self::Arrears(_)
             | Self::Stints { .. }
+            | Self::CopyMany(_)
+            | Self::Owed(_)
             | Self::Kept(..)
+            | Self::Uses(Some(_))
             | Self::Probe(_)
             | Self::Surrender(_) => Role::Server(ServerId(0)),
             Self::AntiEntropy

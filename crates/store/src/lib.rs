@@ -35,6 +35,7 @@ mod reclaim;
 mod record;
 mod recover;
 mod replicas;
+mod rescue;
 mod run_ends;
 mod schedule;
 mod scrub;
@@ -46,6 +47,7 @@ mod store;
 mod superblock;
 mod tombstones;
 mod used_numbers;
+mod uses;
 mod verify;
 mod view;
 mod wal;
@@ -55,7 +57,7 @@ pub use annals::Annals;
 pub use debts::DebtBook;
 pub use disk::{
     AWAY, BLOCK, Batch, Bay, Bays, Blocks, Cache, Disk, DriveId, FileName, FolderBay, FolderDisk, Found,
-    Index, Label, OtherStores, Scan,
+    Index, Label, OtherStores, Scan, convert_to_drive,
 };
 pub use drives::Standing;
 pub use error::StoreError;

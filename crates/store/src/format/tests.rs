@@ -89,6 +89,7 @@ fn entry(redundancy: Redundancy) -> Arc<LogEntry> {
         runs: runs(),
         receipts: vec![RECEIPT],
         dependencies: [(SetId(1), marks().hearsay)].into(),
+        sequel: None,
         debts: [(SetId(2), RECEIPT)].into(),
     };
     let members =
@@ -125,8 +126,11 @@ fn list_wal_records(listing: &mut Listing) {
     let fragment_range =
         FragmentRange { extents: vec![Extent { stripes: 4..6, version: 7 }], fragments: runs() };
     let patch = Patch { items: [(Key("key".into()), None)].into(), holes: vec![1..2, 8..9], fragment_range };
+    let mut with_sequel = Arc::unwrap_or_clone(entry(Redundancy::None));
+    with_sequel.change.sequel = Some(Extent { stripes: 4..5, version: 12 });
     for (name, record) in [
         ("accept", WalRecord::Accept(entry(Redundancy::Neighbour(runs())))),
+        ("accept a sequel", WalRecord::Accept(Arc::new(with_sequel))),
         ("committed", WalRecord::Committed(version(2))),
         ("learn", WalRecord::Learn(entry(Redundancy::None))),
         ("promise", WalRecord::Promise(4)),
@@ -185,6 +189,7 @@ fn inode_row() -> InodeRow {
 
 fn list_rows(listing: &mut Listing) {
     let mark = Mark {
+        uses: Default::default(),
         start: Start { file: true, number: 1 },
         serial: 2,
         extent_store_end: 3,
@@ -210,6 +215,9 @@ fn list_rows(listing: &mut Listing) {
         ..Mark::default()
     };
     listing.value::<format::Mark>("mark", &mark);
+    let uses = [(ProjectId(1), sixfold_protocol::project::Use { stripes: 2, files: 3 })].into();
+    listing.value::<format::Mark>("mark with projects", &Mark { uses, ..Mark::default() });
+    listing.value::<format::Mark>("mark of a rescue", &Mark { lost_buckets: vec![7], ..Mark::default() });
     listing.value::<format::Mark>("mark with drives", &Mark { next_drive_segment: 1, ..Mark::default() });
     let used_numbers = Some(vec![1..2, 3..4]);
     listing.value::<format::Mark>("mark with numbers", &Mark { used_numbers, ..Mark::default() });

@@ -29,6 +29,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [dead-relays](decisions/dead-relays.md) | A dead client's write that lands late | current |
 | [disputed-commits](decisions/disputed-commits.md) | Keeping a disputed commit aside | superseded |
 | [diverged-stores](decisions/diverged-stores.md) | When a diverged store may catch up | current |
+| [dozing](decisions/dozing.md) | A mount dozes at the sets that it does not use | current |
 | [drives](decisions/drives.md) | Drives lie behind the flash | current |
 | [encryption](decisions/encryption.md) | Encryption: rustls for the records, and handshakes on other threads | current |
 | [errands](decisions/errands.md) | A crowded directory's home drives its changes | current |
@@ -36,9 +37,12 @@ Language models wrote the code and the entries, and made every check that they r
 | [exact-sizes](decisions/exact-sizes.md) | Every holder hears of every size | current |
 | [fence](decisions/fence.md) | A fence keeps reads from old sizes, and no size is raised for that | current |
 | [file-locks](decisions/file-locks.md) | File locks that are lost | superseded |
+| [folder-to-drive](decisions/folder-to-drive.md) | A data folder becomes a drive | current |
 | [forecasting-hidden-writes](decisions/forecasting-hidden-writes.md) | Forecasting a hidden write | superseded |
 | [formats](decisions/formats.md) | Formats that can change, and an index used through its public interface | current |
 | [fuseblk](decisions/fuseblk.md) | Mounting as `fuseblk`, so that `syncfs` waits | current |
+| [gateways](decisions/gateways.md) | Gateways use the mount, and a handle is an inode's id | current |
+| [gathering](decisions/gathering.md) | A busy server lets its work gather | current |
 | [glances](decisions/glances.md) | What a request costs the mount | current |
 | [hand-overs](decisions/hand-overs.md) | A home with a queue hands groups over | current |
 | [handoff](decisions/handoff.md) | Handing the lock on, and what goes in a record | current |
@@ -63,6 +67,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [levels](decisions/levels.md) | Levels: upgrades without a stop | current |
 | [limits](decisions/limits.md) | Which bugs are limits | current |
 | [limping-servers](decisions/limping-servers.md) | A server that limps | current |
+| [lines](decisions/lines.md) | A popular name's line repairs itself | current |
 | [loans](decisions/loans.md) | What the kernel may remember | superseded |
 | [lock-queue](decisions/lock-queue.md) | A queue for file locks | current |
 | [loopback](decisions/loopback.md) | A server reaches itself without a socket | current |
@@ -73,6 +78,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [mount-structure](decisions/mount-structure.md) | The mount's parts, and a link that failed | superseded |
 | [mount](decisions/mount.md) | The mount: a thin layer that lets the kernel assume nothing | current |
 | [names](decisions/names.md) | Names: the lock order and the commit protocol | current |
+| [needless-questions](decisions/needless-questions.md) | What a hot write waits behind, and the questions that the mount no longer asks | current |
 | [no-loans](decisions/no-loans.md) | The kernel remembers no directories | current |
 | [node-records](decisions/node-records.md) | One record for each node, and a kernel that can be simulated | current |
 | [nodes](decisions/nodes.md) | Which kernel inode a lookup gets | current |
@@ -93,6 +99,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [permits](decisions/permits.md) | Checking permissions on a hot directory | current |
 | [purges-beside-commits](decisions/purges-beside-commits.md) | A purge of the index holds no commit up | current |
 | [putting-back](decisions/putting-back.md) | When a salvage puts a version back | superseded |
+| [quotas](decisions/quotas.md) | A quota is a number in each inode, and the stores count | current |
 | [read-leases](decisions/read-leases.md) | Read leases | current |
 | [readers-locks](decisions/readers-locks.md) | File locks for a read-only credential | current |
 | [receipts](decisions/receipts.md) | Receipts | current |
@@ -100,11 +107,13 @@ Language models wrote the code and the entries, and made every check that they r
 | [relays](decisions/relays.md) | A home runs one step in its caller's name, and relays the others | current |
 | [renames](decisions/renames.md) | A cheaper rename | current |
 | [replica](decisions/replica.md) | The replica, apart from the server | current |
+| [rescued-index](decisions/rescued-index.md) | A damaged index is rescued by buckets | current |
 | [runtime](decisions/runtime.md) | The runtime: one mutex, and whoever holds it sends | current |
 | [salvage](decisions/salvage.md) | A salvage that asks | current |
 | [sealed-memory](decisions/sealed-memory.md) | A lost page lease breaks the seal of SQLite's index | current |
 | [second-claimants](decisions/second-claimants.md) | A server is the process that its peers reach | current |
 | [seeing](decisions/seeing.md) | Seeing from the mounts, evicting by lease, and checking a moving tree | current |
+| [sequences](decisions/sequences.md) | One version for the stripes that are written in order | current |
 | [setting-aside](decisions/setting-aside.md) | When a store is set aside | current |
 | [simulator](decisions/simulator.md) | A simulator that can tell when it is blind | current |
 | [snapshot-eras](decisions/snapshot-eras.md) | A snapshot is the end of an era | current |

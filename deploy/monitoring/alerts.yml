@@ -98,6 +98,20 @@ groups:
         annotations:
           summary: "The disk at {{ $labels.instance }} has {{ $value | humanizePercentage }} left."
           runbook: A full volume
+      - alert: SixfoldFlashIsNearlyFull
+        expr: sixfold_server_flash_free_bytes / sixfold_server_flash_bytes < 0.1 and on (instance) sixfold_drive_bytes
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The flash at {{ $labels.instance }} has {{ $value | humanizePercentage }} left, so small files move to its drives."
+          runbook: A drive fails, or the flash fills
+      - alert: SixfoldDriveHasFailed
+        expr: sixfold_drive_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Drive {{ $labels.drive }} at {{ $labels.instance }} is missing, hangs, or has failed a write."
+          runbook: A drive fails, or the flash fills
       - alert: SixfoldProgramsGetErrors
         expr: increase(sixfold_mount_failures_total[5m]) > 0
         labels: {severity: critical}
@@ -111,3 +125,23 @@ groups:
         annotations:
           summary: "One request in a hundred takes more than {{ $value | humanizeDuration }}."
           runbook: A slow file
+      - alert: SixfoldMountHangs
+        expr: sixfold_mount_oldest_request_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "A program at {{ $labels.instance }} has been waiting for {{ $value | humanizeDuration }}."
+          runbook: A stuck or dead mount
+      - alert: SixfoldMountIsSilent
+        expr: up{job="sixfold-mount"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mount at {{ $labels.instance }} has stopped, or its machine is off."
+          runbook: A stuck or dead mount
+      - alert: SixfoldMountIsCutOff
+        expr: sixfold_mount_lost_lock_holders > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Every call at {{ $labels.instance }} fails, until {{ $value }} processes let go of a lost file lock."
+          runbook: A mount that a lost lock has cut off

@@ -1,12 +1,13 @@
 //! Counts what programs ask of the mount: in all, for metrics, and lately, for `sixfold top`.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sixfold_fs::Client;
-use sixfold_protocol::activity::{FileLockWait, FileUsage, LostLock, Usage};
+use sixfold_protocol::activity::{FileLockWait, FileUsage, LostLock, ProgramUsage, Usage};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::query::Query;
@@ -14,6 +15,8 @@ use sixfold_protocol::timing::ACTIVITY_REPORT_EVERY;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::handles::Handles;
+use crate::lost_locks::command_of;
+use crate::quirks::IS_PROC_OURS;
 
 /// The requests of one mount. Clones share the counts.
 #[derive(Clone, Default)]
@@ -26,6 +29,8 @@ pub struct Totals {
     pub calls: HashMap<&'static str, (u64, Duration)>,
     /// How long requests took, but for those that take file locks, which wait as long as programs like.
     pub latency: Histogram,
+    /// How long the oldest of those that are unanswered has waited.
+    pub oldest_request: Duration,
     /// Requests that failed through a fault of the cluster.
     pub failures: u64,
     /// Bytes that programs read.
@@ -42,6 +47,10 @@ struct Counts {
     totals: Totals,
     usage: Usage,
     files: HashMap<InodeId, (u64, Duration)>,
+    /// When each unanswered request came, and its id.
+    under_way: BTreeSet<(Instant, u64)>,
+    /// By user and thread.
+    callers: HashMap<(u32, u32), ProgramUsage>,
     waits: Vec<Wait>,
     lost_locks: Vec<LostLock>,
 }
@@ -57,14 +66,48 @@ impl Drop for Waiting {
     }
 }
 
+/// A request is unanswered as long as this lives.
+pub(crate) struct UnderWay(Meter, (Instant, u64));
+
+impl UnderWay {
+    pub(crate) fn elapsed(&self) -> Duration {
+        self.1.0.elapsed()
+    }
+}
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        self.0.0.lock().under_way.remove(&self.1);
+    }
+}
+
 impl Meter {
     /// What has been counted so far.
     pub fn totals(&self) -> Totals {
-        self.0.lock().totals.clone()
+        let Counts { totals, under_way, .. } = &*self.0.lock();
+        let oldest_request = under_way.first().map_or(Duration::ZERO, |(came_at, _)| came_at.elapsed());
+        Totals { oldest_request, ..totals.clone() }
     }
 
-    pub(crate) fn note_request(&self, call: &'static str, inode: InodeId, time: Duration) {
+    pub(crate) fn begin_request(&self, call: &str, id: u64) -> UnderWay {
+        let request = (Instant::now(), id);
+        if !may_wait_for_programs(call) {
+            self.0.lock().under_way.insert(request);
+        }
+        UnderWay(self.clone(), request)
+    }
+
+    pub(crate) fn note_request(
+        &self,
+        call: &'static str,
+        inode: InodeId,
+        time: Duration,
+        caller: (u32, u32),
+        [read_bytes, written_bytes]: [u64; 2],
+    ) {
         let counts = &mut *self.0.lock();
+        let part = ProgramUsage { requests: 1, read_bytes, written_bytes, ..ProgramUsage::default() };
+        counts.callers.entry(caller).or_default().add(&part);
         let add = |(count, sum): &mut (u64, Duration)| (*count, *sum) = (*count + 1, *sum + time);
         add(counts.totals.calls.entry(call).or_default());
         if !may_wait_for_programs(call) && inode < InodeId::END {
@@ -106,7 +149,9 @@ impl Meter {
     }
 
     fn take_usage(&self, span: Duration, handles: &Handles) -> Usage {
-        let Counts { totals, usage, files, waits, lost_locks } = &mut *self.0.lock();
+        let callers = std::mem::take(&mut self.0.lock().callers);
+        let programs = programs_of(callers.into_iter().collect());
+        let Counts { totals, usage, files, waits, lost_locks, .. } = &mut *self.0.lock();
         totals.latency.merge(&usage.latency);
         totals.failures += usage.failures;
         totals.read_bytes += usage.read_bytes;
@@ -123,12 +168,33 @@ impl Meter {
         let wait = |&(inode, pid, since): &Wait| FileLockWait { inode, pid, time: since.elapsed() };
         Usage {
             span,
+            programs,
             files: files.into_iter().take(Usage::LISTED_MAX).map(file).collect(),
             waits: waits.iter().take(Usage::LISTED_MAX).map(wait).collect(),
             lost_locks: lost_locks.iter().take(Usage::LISTED_MAX).cloned().collect(),
             ..std::mem::take(usage)
         }
     }
+}
+
+/// Only the busiest threads are named, since each name takes a read of `/proc`.
+fn programs_of(mut threads: Vec<((u32, u32), ProgramUsage)>) -> Vec<ProgramUsage> {
+    threads.sort_unstable_by_key(|(_, part)| Reverse(part.weight()));
+    let mut programs = HashMap::<_, ProgramUsage>::default();
+    for (rank, ((uid, thread), part)) in threads.into_iter().enumerate() {
+        let mut command =
+            if rank < Usage::LISTED_MAX && *IS_PROC_OURS { command_of(thread) } else { String::new() };
+        command.truncate(command.floor_char_boundary(Usage::COMMAND_BYTES_MAX));
+        programs.entry((uid, command)).or_default().add(&part);
+    }
+    let mut programs = Vec::from_iter(programs.into_iter().map(|((uid, command), sum)| ProgramUsage {
+        uid,
+        command,
+        ..sum
+    }));
+    programs.sort_unstable_by_key(|program| Reverse(program.weight()));
+    programs.truncate(Usage::LISTED_MAX);
+    programs
 }
 
 /// A request for a file lock takes as long as another program keeps the lock, so its time says nothing about Sixfold.

@@ -10,10 +10,12 @@ use bytes::Bytes;
 use sixfold_protocol::admission::Dependencies;
 use sixfold_protocol::audit::Debts;
 use sixfold_protocol::entry::Batch;
+use sixfold_protocol::id::ProjectId;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::level::Level;
 use sixfold_protocol::message::Want;
 use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::project::Measure;
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::Timeout;
 use sixfold_protocol::{
@@ -95,7 +97,9 @@ impl<'a, S: StateMachine> Object<'a, S> {
         if self.batch.is_some() {
             let Metadata { low_water_mark, mut tag, .. } = self.cache.metadata;
             tag.level = self.level();
-            self.cache.metadata = Metadata { low_water_mark, tag, ..self.cache.state.to_metadata() };
+            let described = self.cache.state.to_metadata();
+            tag.project = described.tag.project;
+            self.cache.metadata = Metadata { low_water_mark, tag, ..described };
         }
         (self.batch, self.wants)
     }
@@ -180,6 +184,11 @@ impl<'a, S: StateMachine> Object<'a, S> {
         self.sessions.lack_of_room(self.id.set(), growth).map_or(Ok(()), |error| Err(error.into()))
     }
 
+    /// Whether a project may get no more data.
+    pub fn is_overdrawn(&self, project: ProjectId) -> bool {
+        self.sessions.is_overdrawn(self.id.set(), project, Measure::Bytes)
+    }
+
     /// Whether the object has no log at all: it is about to be created, or was deleted long ago.
     pub fn is_blank(&self) -> bool {
         self.cache.is_blank() && self.batch.is_none()
@@ -255,7 +264,9 @@ impl<'a, S: StateMachine> Object<'a, S> {
 
     /// Sets an item, or removes it.
     pub fn store_item(&mut self, key: Key, value: Option<Bytes>) {
-        self.batch().items.insert(key.clone(), value.clone());
+        if self.batch().items.insert(key.clone(), value.clone()).is_none() && self.id.is_directory() {
+            self.overwritten.note_item(self.cache, &key);
+        }
         self.cache.write_item(key, value);
     }
 
@@ -397,6 +408,7 @@ pub struct CommittedView<'a, S> {
     pub(crate) committed: u64,
     pub(crate) state: KnownState<'a>,
     pub(crate) item: &'a dyn Fn(&Key) -> Option<Option<&'a Bytes>>,
+    pub(crate) earlier_item: &'a dyn Fn(&Key) -> Option<Option<Bytes>>,
     pub(crate) data: &'a dyn Fn(Range<u64>) -> Option<Bytes>,
 }
 
@@ -416,7 +428,8 @@ impl<'a, S: StateMachine> CommittedView<'a, S> {
         state: &'a S,
         item: &'a dyn Fn(&Key) -> Option<Option<&'a Bytes>>,
     ) -> Self {
-        Self { id, latest: state, committed: u64::MAX, state: KnownState::StablePart, item, data: &|_| None }
+        let (latest, state) = (state, KnownState::StablePart);
+        Self { id, latest, committed: u64::MAX, state, item, earlier_item: &|_| None, data: &|_| None }
     }
 
     /// The object's id.
@@ -462,6 +475,11 @@ impl<'a, S: StateMachine> CommittedView<'a, S> {
     /// These bytes of that state's data, if they are few and known.
     pub fn earlier_data(&self, bytes: Range<u64>) -> Option<Bytes> {
         (self.data)(bytes)
+    }
+
+    /// An item of that state, if it is a directory's, and the entries in flight change it.
+    pub fn earlier_item(&self, key: &Key) -> Option<Option<Bytes>> {
+        (self.earlier_item)(key)
     }
 
     /// An item's value or its absence, if that is known, committed and current.

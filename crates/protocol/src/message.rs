@@ -19,6 +19,7 @@ use crate::item::{Key, Page};
 use crate::level::Release;
 use crate::metadata::Metadata;
 use crate::progress::{Progress, SetProgress};
+use crate::project::Overdrawn;
 use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
 use crate::reference::{Audiences, Change, Flags, Notice, Notified};
@@ -70,6 +71,8 @@ pub enum Request {
     },
     /// The client counts on no vouch that it has been sent, so a notice need wait only for its sweep.
     EndVouch,
+    /// The client has no open file in this set, and opens none until its next ping, which comes within this time.
+    Doze(Duration),
 }
 
 impl Request {
@@ -425,6 +428,8 @@ pub enum Reply {
     Lineage(Box<Lineage>),
     /// What the server knows of the eras. Sent before the welcome unless that is nothing, and when it changes.
     Eras(Eras),
+    /// The volume has quotas, and these projects have reached theirs.
+    Quotas(Box<Overdrawn>),
     /// The peer that this server finds much slower than the rest, if any. Sent when that changes, and to a new session if
     /// there is one.
     Lagging(Option<ServerId>),
@@ -433,7 +438,7 @@ pub enum Reply {
     /// The server has the [`Request::References`] with this number.
     Referenced(u64),
     /// The answers that follow rest on nothing later than this.
-    Progress(Box<SetProgress>),
+    Progress(Arc<SetProgress>),
     /// Replaces the list of the groups that the server's home has handed over.
     HandsOver(Heirs),
 }

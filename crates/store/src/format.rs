@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use sixfold_format::{Blob, Flaw, Form, Map, Set, Shared, Sink, Sparse, TokenReader, forms};
 use sixfold_protocol::{
-    FRAGMENT, STRIPE, admission, chronicle, entry, generation, id, item, ledger, level, metadata, runs,
-    salvage, snapshot,
+    FRAGMENT, STRIPE, admission, chronicle, entry, generation, id, item, ledger, level, metadata, project,
+    runs, salvage, snapshot,
 };
 
 use crate::disk::Disk;
@@ -51,7 +51,8 @@ forms! {
     }
     struct Level(u16) for level::Level;
     struct Era(u32) for id::Era;
-    struct ProjectId(u32) for id::ProjectId;
+    struct ProjectId(u16) for id::ProjectId;
+    struct Use for project::Use { 0 stripes: u64, 1 files: u64 }
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
 
     struct LogEntry for entry::LogEntry {
@@ -60,7 +61,7 @@ forms! {
     struct Change for entry::Change<FRAGMENT> {
         0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,
         4 receipts: Sparse<Vec<OpId>>, 5 dependencies: Sparse<Map<SetId, [Option<Synced>; 6]>>,
-        6 debts: Sparse<Set<(SetId, OpId)>>,
+        6 debts: Sparse<Set<(SetId, OpId)>>, 16 sequel: Option<Extent>,
     }
     enum Redundancy for entry::Redundancy {
         0 None, 1 Neighbour(0 runs: Runs<FRAGMENT>), 2 Whole(0 runs: Runs<STRIPE>), 3 First(0 runs: Runs<FRAGMENT>),
@@ -113,6 +114,7 @@ forms! {
         #[default] 11 format: u32, 12 number: Sparse<u64>, 13 wal_firsts: Sparse<[u64; 2]>,
         14 level: Sparse<Level>, 20 next_drive_segment: Sparse<u64>,
         21 used_numbers: Option<Vec<Range<u64>>>, 22 young_tombstones: Sparse<Vec<InodeRow>>,
+        23 lost_buckets: Sparse<Vec<u16>>, 27 uses: Sparse<Map<ProjectId, Use>>,
     }
     pub(crate) struct SegmentRow for segments::SegmentRow {
         0 number: u64, 1 live_bytes: u64, 2 length: u64, 3 drive: Option<DriveId>,

@@ -59,6 +59,12 @@ impl Operation for StatToRead {
         Properties { data: Data::ReadSoon, reply_bytes: COPY_BYTES, ..Properties::READ };
     no_limits!();
 
+    /// The checks of an `open` need no more.
+    fn reads(&self, state: &InodeState) -> Reads {
+        let is_file = state.attrs().is_some_and(|attrs| attrs.kind == Kind::File);
+        Reads { part: is_file.then_some(Part::Stable), ..Reads::default() }
+    }
+
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
         Ok(inode.attrs()?.shown())
     }
@@ -79,6 +85,10 @@ impl Operation for StatSettled {
     type Output = Attrs;
     const PROPERTIES: Properties = Properties { needs_no_credit: true, ..Properties::READ };
     no_limits!();
+
+    fn reads(&self, state: &InodeState) -> Reads {
+        StatToRead.reads(state)
+    }
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
         StatToRead.apply(inode)
@@ -205,6 +215,9 @@ impl Write {
             let (ends, rewritten) =
                 (inode.need(ragged_ends(start..end)), inode.count_allocated(touched.clone()));
             let stripes = attrs.stripes.saturating_add(touched.end - touched.start - ends.and(rewritten)?);
+            if stripes > attrs.stripes && !matches!(room, Growth::Slight) {
+                inode.check_quota()?;
+            }
             inode.overwrite(start, self.data.clone());
             store_contents(inode, Attrs { stripes, mode, ..attrs }, attrs.size.max(end));
         }
@@ -295,7 +308,10 @@ impl SetAttrs {
         inode.wait_for_own_names()?;
         let mut attrs = inode.attrs()?;
         if let Some(size) = self.size {
-            inode.file()?;
+            // Stores through a mapping cannot be refused, so a file gets no room for them.
+            if size > inode.file()?.size {
+                inode.check_quota()?;
+            }
             attrs = zero(inode, checked_size(size)?..u64::MAX, attrs)?;
             attrs = store_contents(inode, attrs, size);
         }
@@ -392,6 +408,9 @@ impl Operation for Allocate {
         let attrs = inode.file()?;
         let mut attrs = Attrs { mode: inode.permission()?.mode_after_write()?, ..attrs };
         let end = checked_size(self.bytes.end)?;
+        if !self.zero || !self.keep_size && end > attrs.size {
+            inode.check_quota()?;
+        }
         if self.zero {
             attrs = zero(inode, self.bytes.clone(), attrs)?;
         } else {

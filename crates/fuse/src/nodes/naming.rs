@@ -5,6 +5,7 @@
 //! where the first would make the kernel give a wrong answer:
 //!
 //! - The lookup is for the target of a rename whose source has the first node, so the kernel would skip the rename.
+//! - A rename's target that the kernel did not have was answered with made-up attributes, which nobody else may see.
 //! - The kernel is repeating the removal of a directory that is not in use, and will take that node for dead.
 //! - The inode is a directory that another machine has given a new parent, and the kernel cannot follow. To move a
 //!   node the kernel *tries* for its rename lock and the old parent's lock, and fails the call with `ESTALE` if any
@@ -126,6 +127,38 @@ impl NodeTable {
             self.put(number, found.place);
         }
         (number, is_moving)
+    }
+
+    /// Counts the lookup of a node that the kernel reaches by a [handle](crate::exports), and has yet to find a name for.
+    pub(crate) fn enter_unnamed(
+        &mut self,
+        inode: InodeId,
+        number: Option<INodeNo>,
+        parent: InodeId,
+    ) -> INodeNo {
+        let naming = Naming::new(inode, &Place { dir: parent, node: INodeNo(parent.0), name: Name::new() });
+        let number = match number.or(self.of(inode).iter().find(|it| !it.is_retired).map(|it| it.number)) {
+            Some(number) if self.get(number).is_some() => number,
+            Some(number) => {
+                self.by_inode.entry(inode).or_default().push(NodeRecord::new(inode, number, naming));
+                number
+            }
+            None => self.add(inode, naming),
+        };
+        if number != INodeNo::ROOT {
+            self.enter_again(number);
+        }
+        number
+    }
+
+    /// The same for the directory above such a node. The kernel looks the node's name up there next.
+    pub(crate) fn enter_above(&mut self, below: INodeNo, inode: InodeId, parent: InodeId) -> INodeNo {
+        let node = self.enter_unnamed(inode, None, parent);
+        self.unlist(below);
+        if let Some(dir) = self.directory_mut(below) {
+            (dir.place, dir.moving_to) = (Place { dir: inode, node, name: Name::new() }, None);
+        }
+        node
     }
 
     /// Notes that the kernel has a directory's node at this place for certain.

@@ -29,6 +29,7 @@ const SIGNATURE_BYTES_MAX: usize = 4096;
 pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
     match reply {
         Reply::Welcome
+        | Reply::Quotas(_)
         | Reply::Evicted
         | Reply::Receiving
         | Reply::Referenced(_)
@@ -182,7 +183,7 @@ fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
             slowest.is_none_or(|(peer, lag)| peer.set() == set && lag <= LAG_MAX),
             "a peer's lag is impossible",
         ),
-        Answer::Testimony(_) | Answer::Held(..) => Ok(()),
+        Answer::Testimony(_) | Answer::Held(..) | Answer::Uses(_) => Ok(()),
         Answer::Debts(debts) => count("the number of debts", debts.len(), PAGE_RECEIPTS_MAX),
         Answer::Arrears(Arrears { lacked, forgiven, is_mending: _ }) => {
             count("the number of debts", lacked.len() + forgiven.len(), PAGE_RECEIPTS_MAX)
@@ -202,6 +203,10 @@ fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
             copies.iter().try_for_each(inspected::<P>)
         }
         Answer::Copied(_, copied) => data(copied),
+        Answer::CopiedMany(copies) => copies.iter().flatten().try_for_each(|(_, copied)| data(copied)),
+        Answer::Owed(owed, _) => owed
+            .iter()
+            .try_for_each(|(inode, owed)| in_set(set, *inode).and_then(|()| stripes(owed, u64::MAX))),
         Answer::Eras(known) => eras(known),
         Answer::Frozen(found) => frozen::<P>(found),
         Answer::RecoveryEntry(recovery_entry) => {

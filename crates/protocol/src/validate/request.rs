@@ -6,7 +6,7 @@ use super::{
     Checked, Invalid, Payloads, REFERENCES_MAX, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range,
 };
 use crate::access::{Principal, Role};
-use crate::activity::{FileLockWait, FileUsage, LostLock, Usage};
+use crate::activity::{FileLockWait, FileUsage, LostLock, ProgramUsage, Usage};
 use crate::chronicle::Chronicle;
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
@@ -15,7 +15,7 @@ use crate::ledger::{OWN_RECEIPTS_MAX, PAGE_RECEIPTS_MAX};
 use crate::message::{
     BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
-use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
+use crate::query::{BUCKETS, COPIES_MAX, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
 use crate::reference::{Change, Flags, Notice};
 use crate::relay::{Offer, Question, Subject};
@@ -57,6 +57,7 @@ impl Validator {
             Request::Ping(asked) => lease(asked),
             Request::Goodbye
             | Request::EndVouch
+            | Request::Doze(_)
             | Request::RenewReadLeases(_)
             | Request::Stints { slot: _, back_from: _ } => Ok(()),
             Request::References { serial: _, references } => {
@@ -325,9 +326,16 @@ fn query(set: SetId, query: &Query) -> Checked {
         Query::Copy(inode, _, wanted) | Query::ReadFrozen(inode, _, wanted) => {
             in_set(set, *inode).and_then(|()| want(wanted))
         }
+        Query::CopyMany(reads) => {
+            count("the number of reads", reads.len(), COPIES_MAX)?;
+            reads.iter().try_for_each(|read| in_set(set, read.inode).and_then(|()| want(&read.want)))?;
+            let bytes = reads.iter().filter_map(|read| read.want.credit()).sum();
+            count("the bytes of fragments", bytes, Want::STRIPES_MAX as usize * crate::FRAGMENT)
+        }
+        Query::Owed(cursor) => count("the length of a cursor", cursor.len(), 64),
         Query::Eras(told) => eras(told),
         Query::Cut(_, Cut::Announce(pause)) => ensure(*pause <= PAUSE_MAX, "a cut's pause is too long"),
-        Query::Cut(_, Cut::Close | Cut::Open) | Query::Held(..) => Ok(()),
+        Query::Cut(_, Cut::Close | Cut::Open) | Query::Held(..) | Query::Uses(_) => Ok(()),
         Query::RecoveryEntry(inode)
         | Query::Claims(inode)
         | Query::Frozen(inode, _)
@@ -386,15 +394,27 @@ pub(super) fn buckets(buckets: &[u16]) -> Checked {
 }
 
 pub(super) fn usage(usage: &Usage) -> Checked {
-    let Usage { span, latency: _, failures: _, read_bytes: _, written_bytes: _, files, waits, lost_locks } =
-        usage;
+    let Usage {
+        span,
+        latency: _,
+        failures: _,
+        read_bytes: _,
+        written_bytes: _,
+        files,
+        waits,
+        lost_locks,
+        programs,
+    } = usage;
     ensure(!span.is_zero(), "a report covers no time")?;
     count(
         "the number of lines in a report",
-        files.len().max(waits.len()).max(lost_locks.len()),
+        files.len().max(waits.len()).max(lost_locks.len()).max(programs.len()),
         Usage::LISTED_MAX,
     )?;
     for FileLockWait { inode: _, pid: _, time: _ } in waits {}
+    for ProgramUsage { uid: _, command, requests: _, read_bytes: _, written_bytes: _ } in programs {
+        count("the length of a name in a report", command.len(), Usage::COMMAND_BYTES_MAX)?;
+    }
     for LostLock { inode: _, path, pid: _, command } in lost_locks {
         count("the length of a name in a report", path.len().max(command.len()), Usage::PATH_BYTES_MAX)?;
     }

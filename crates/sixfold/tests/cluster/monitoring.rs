@@ -72,7 +72,7 @@ impl Drop for Prometheus {
 #[test]
 fn every_dashboard_query_has_data_and_lost_servers_raise_alerts() {
     Ran::new(Command::new("promtool").args(["check", "config"]).arg(shipped("prometheus.yml"))).succeeded();
-    let cluster = Cluster::up(&format!("--sets 1 --mounts 2 --metrics-port {FIRST_PORT}"));
+    let cluster = Cluster::up(&format!("--sets 1 --mounts 2 --drives 1 --metrics-port {FIRST_PORT}"));
     let prometheus = Prometheus::start(&cluster);
     let await_data = |query: &str| {
         eventually(&format!("{query} has data"), || {
@@ -108,6 +108,20 @@ fn every_dashboard_query_has_data_and_lost_servers_raise_alerts() {
     for alert in ["ServerDown", "SetCannotWrite", "ProgramsGetErrors"] {
         eventually(&format!("{alert} is raised"), || is_raised(alert));
     }
+}
+
+#[test]
+fn one_program_that_hangs_raises_an_alert_until_it_gets_its_answer() {
+    let cluster = Cluster::up(&format!("--sets 1 --mounts 2 --hard --metrics-port {FIRST_PORT}"));
+    let (prometheus, path) = (Prometheus::start(&cluster), cluster.path(0, "file"));
+    let alerts = r#"ALERTS{alertname="SixfoldMountHangs"}"#;
+    cluster.kill([Node::Server(0), Node::Server(1)]);
+    let writer = std::thread::spawn(move || fs::write(path, "work"));
+    std::thread::sleep(Duration::from_secs(30));
+    eventually("it is raised for that mount alone", || prometheus.has_data(&format!("count({alerts}) == 1")));
+    cluster.dev("start --servers").succeeded();
+    writer.join().unwrap().unwrap();
+    eventually("it has ended", || !prometheus.has_data(alerts));
 }
 
 #[test]

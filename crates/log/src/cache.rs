@@ -82,6 +82,11 @@ impl<S: StateMachine> Cache<S> {
         self.version == Version::ZERO && self.metadata == Metadata::default()
     }
 
+    /// Whether this holds just what a log has at `version`. A leased copy may have deferred changes too, which have no version.
+    pub(crate) fn is_at(&self, version: Version, metadata: &Metadata) -> bool {
+        self.version == version && version != Version::ZERO && self.metadata.state == metadata.state
+    }
+
     /// Roughly the memory in use.
     pub(crate) fn bytes(&self) -> usize {
         let rest = self.metadata.state.len() * METADATA_COPIES + self.known_stripes.len() * RANGE_BYTES;

@@ -53,6 +53,8 @@ struct Record {
     serial: u64,
     /// If the lease has been recalled, when the recall runs out.
     recalled_until: Option<Instant>,
+    /// Its client's own writes do not recall it (rule 12).
+    is_spared: bool,
 }
 
 /// The recalls that a release waits for.
@@ -165,7 +167,8 @@ impl Lessor {
         out.stats.leases_given += 1;
         let records = self.inodes.entry(inode).or_default();
         for part in parts {
-            let (record, bytes) = (Record { serial: self.serial, recalled_until: None }, bytes_of(&part));
+            let (record, bytes) =
+                (Record { serial: self.serial, recalled_until: None, is_spared: false }, bytes_of(&part));
             self.record_bytes += records.insert((part, asked.link), record).map_or(bytes, |_| 0);
         }
         if is_planted!("lease-02-forget-the-renewal-that-goes-with-a-lease") {
@@ -180,9 +183,23 @@ impl Lessor {
     /// Recalls the leases on a part, unless that has been done. Returns whether all those recalls are over, so that a
     /// log entry may change the part (rule 7).
     pub(crate) fn recall(&mut self, out: &mut Outlet, inode: InodeId, part: &Part) -> bool {
+        self.recall_but(out, inode, part, None)
+    }
+
+    /// The same, but for the lease of the client on one link.
+    pub(crate) fn recall_but(
+        &mut self,
+        out: &mut Outlet,
+        inode: InodeId,
+        part: &Part,
+        spared: Option<LinkId>,
+    ) -> bool {
         let Self { inodes, lessees, serial, .. } = self;
         let Some(records) = inodes.get_mut(&inode) else { return true };
         let over = records.extract_if(of(part), |(_, link), record| {
+            if Some(*link) == spared {
+                return false;
+            }
             let was_awaited = record.recalled_until.is_some();
             let until = *record.recalled_until.get_or_insert_with(|| {
                 *serial += 1;
@@ -193,7 +210,7 @@ impl Lessor {
             unless_planted!(out.now >= until, "lease-06-end-a-recall-when-it-is-sent", true)
         });
         let over = bytes_of_all(over);
-        let is_clear = records.range(of(part)).next().is_none();
+        let is_clear = records.range(of(part)).all(|((_, link), _)| Some(*link) == spared);
         self.record_bytes -= over;
         self.tidy(inode);
         is_clear
@@ -261,6 +278,17 @@ impl Lessor {
             releasing.note_answer(link, serial);
             self.release_after(sessions, inode, releasing, false);
         }
+    }
+
+    /// A later lease than the one with this `serial` has a copy that the client does not know of yet.
+    pub(crate) fn spare(&mut self, link: LinkId, inode: InodeId, serial: u64) {
+        if let Some(record) = self.inodes.get_mut(&inode).and_then(|it| it.get_mut(&(Part::Whole, link))) {
+            record.is_spared |= record.serial <= serial;
+        }
+    }
+
+    pub(crate) fn is_spared(&self, inode: InodeId, link: LinkId) -> bool {
+        self.record(inode, &Part::Whole, link).is_some_and(|record| record.is_spared)
     }
 
     /// Gives up the grants of an inode whose last recall has run out, and returns that inode.

@@ -190,6 +190,10 @@ impl References {
     /// A lock may be released regardless, because each server gets the reference before the release.
     pub(crate) fn uncover(&mut self, sessions: &mut Sessions, inode: InodeId) -> bool {
         self.tell(sessions, [inode]);
+        self.rests_on_cover(inode)
+    }
+
+    pub(crate) fn rests_on_cover(&self, inode: InodeId) -> bool {
         self.all.get(&inode).is_some_and(|reference| reference.cover.is_some())
     }
 

@@ -80,7 +80,10 @@ impl Request {
         matches!(
             self,
             Self::RenewReadLeases(_)
-                | Self::Inode(_, InodeRequest::Forward(_) | InodeRequest::ReturnLease(..))
+                | Self::Inode(
+                    _,
+                    InodeRequest::Forward(_) | InodeRequest::ReturnLease(..) | InodeRequest::SpareLease(_)
+                )
         )
     }
 }
@@ -209,6 +212,9 @@ pub enum InodeRequest {
     /// Gives a read lease back, unless the home has given it again under a later serial than this one. It also answers
     /// the recall with this serial.
     ReturnLease(Part, u64),
+    /// The client's own writes need not recall its lease on the whole inode, if that has at most this serial. It sees to
+    /// its copy itself.
+    SpareLease(u64),
     /// Reads from the version `at`.
     Fetch {
         /// A number for the answer.

@@ -278,7 +278,9 @@ impl ServerState {
                 }
             }
             InodeRequest::Relayed(serial, signed) => self.shard.relays.handle_relayed(link, serial, signed),
-            InodeRequest::Forward(_) | InodeRequest::ReturnLease(..) => self.reject(link, NO_HOME.into()),
+            InodeRequest::Forward(_) | InodeRequest::ReturnLease(..) | InodeRequest::SpareLease(_) => {
+                self.reject(link, NO_HOME.into())
+            }
         }
         Ok(())
     }

@@ -217,6 +217,9 @@ impl Machine<Sixfold> for Home {
             Event::Request(link, Request::Inode(inode, InodeRequest::ReturnLease(part, serial))) => {
                 self.client.handle_returned_lease(link, inode, part, serial)
             }
+            Event::Request(link, Request::Inode(inode, InodeRequest::SpareLease(serial))) => {
+                self.client.spare_lease(link, inode, serial)
+            }
             Event::Request(link, Request::RenewReadLeases(from)) => {
                 let now = self.client.now();
                 match self.client.has_checked_clock(now) {

@@ -5,6 +5,7 @@
 //! - [`queue`]: tickets, yields and recalls give everybody a turn at a lock.
 //! - [`leases`]: a cache is current while its lock is trusted, whichever servers restart.
 //! - [`read_leases`]: so is a mount's copy under a lease from the inode's home, which holds the lock.
+//! - [`spared_leases`]: it stays so if that mount's own writes do not recall the lease.
 //! - [`entries`]: committed entries survive any recovery, and a lost disk.
 //! - [`lives`]: a deleted inode stays deleted, and a living one alive, whichever disks go back in turn.
 //! - [`forward`]: a write operation that is sent to several homes happens at most once.
@@ -39,4 +40,5 @@ pub mod rounds;
 pub mod search;
 pub mod set;
 pub mod snapshots;
+pub mod spared_leases;
 pub mod unrecorded_locks;

@@ -15,6 +15,7 @@ use sixfold_model::queue::{self, Queue};
 use sixfold_model::read_leases::{self, ReadLeases};
 use sixfold_model::rounds::{self, Rounds};
 use sixfold_model::search::{Model, NO_DEADLOCK, Promise, search};
+use sixfold_model::spared_leases::{self, SparedLeases};
 use sixfold_protocol::message::Mode::{Exclusive, Shared};
 
 fn holds(model: impl Model + Debug) {
@@ -142,6 +143,16 @@ const ONE_MOUNT: ReadLeases = ReadLeases { mounts: 1, in_flight: 4, faults: Some
 fn no_read_lease_outlives_a_write() {
     holds(ONE_MOUNT);
     holds(ReadLeases { mounts: 2, in_flight: 2, faults: Some(0), flaw: None });
+}
+
+#[test]
+fn a_lease_that_outlasts_its_mounts_writes_stays_true_and_every_rule_for_that_is_needed() {
+    use spared_leases::Flaw::*;
+    holds(SparedLeases(None));
+    for flaw in [SparesNewerLease, ReadsPastOwnWrite, LeavesCopyUnresolved, SparesForAll] {
+        breaks(SparedLeases(Some(flaw)), read_leases::LEASE_IS_CURRENT);
+    }
+    breaks(SparedLeases(Some(AnswersUnderCover)), spared_leases::COVER_HOLDS);
 }
 
 #[test]

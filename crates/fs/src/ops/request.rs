@@ -320,6 +320,15 @@ impl StateMachine for InodeState {
         })
     }
 
+    /// The writer's own resolve comes next. Until then a read that depends on the intent is blocked, on the copy as anywhere.
+    fn may_lease_unfinished(&self) -> bool {
+        let is_own_step = |edit: &Edit| matches!(edit, Edit::Birth(_) | Edit::Touch(_));
+        self.intents.len() == 1
+            && self.edits().all(is_own_step)
+            && self.tx_records.is_empty()
+            && self.page_holder.is_none()
+    }
+
     fn properties(request: &Request) -> Properties {
         let properties = Properties { author: request.author, ..request.op.properties() };
         if request.wants_receipt {

@@ -38,7 +38,11 @@ impl<S: StateMachine> Inode<S> {
         for call in self.queue.iter_mut().filter(|call| call.is_write() && !call.is_clear_of_leases) {
             let mut is_clear = true;
             if is_leased {
-                is_clear = *is_whole_clear.get_or_insert_with(|| lessor.recall(out, inode, &Part::Whole));
+                let is_spared = |link| call.changes.is_empty() && lessor.is_spared(inode, link);
+                is_clear = match call.remote_caller().filter(|caller| is_spared(caller.link)) {
+                    Some(caller) => lessor.recall_but(out, inode, &Part::Whole, Some(caller.link)),
+                    None => *is_whole_clear.get_or_insert_with(|| lessor.recall(out, inode, &Part::Whole)),
+                };
                 call.changes.iter().for_each(|part| is_clear &= lessor.recall(out, inode, part));
             }
             call.is_clear_of_leases = is_clear;
@@ -110,7 +114,7 @@ impl<S: StateMachine> Inode<S> {
             reads.part.iter().for_each(|part| self.lease_parts(cx, part, lessee));
             named = self.named(&reads, lessee.0, cx.now);
         } else if let Some(writer) = call.lessee() {
-            self.lease_to_writer(cx, call.written_part.as_ref(), writer);
+            self.lease_to_writer(cx, &call, writer);
         }
         call.answer(cx, answer, self.seen(), &named);
     }
@@ -141,14 +145,21 @@ impl<S: StateMachine> Inode<S> {
 
     /// Leases what a client has just changed back to it, so that it need not ask about its own changes. It gives the lease
     /// up again ahead of its next write, in the same packet.
-    fn lease_to_writer(&mut self, cx: &mut Context, part: Option<&Part>, writer: (ClientId, Asked)) {
-        if let Some(part) = part.filter(|part| self.is_worth(cx, part, writer)) {
+    fn lease_to_writer(&mut self, cx: &mut Context, call: &Call<S>, writer: (ClientId, Asked)) {
+        // A write that was deferred is in any copy that its client still has, and unfinished work is some later write's.
+        let (state, may_defer) = (&self.cache.state, call.properties.may_defer);
+        let is_of_use = match state.may_lease(&Part::Whole) {
+            true => !(may_defer && cx.lessor.has_given(self.id, &Part::Whole, writer.1.link)),
+            false => !may_defer && state.may_lease_unfinished(),
+        };
+        if let Some(part) = call.written_part.as_ref().filter(|part| self.is_worth(cx, part, writer)) {
             self.lease_parts(cx, part, writer);
         } else if !self.id.is_directory()
+            && is_of_use
             && !self.cache.state.is_orphan()
             && !self.pipeline.has_lately_noticed(cx.now)
             && self.is_worth(cx, &Part::Whole, writer)
-            && self.may_lease(cx, &Part::Whole)
+            && self.is_still(cx, &Part::Whole)
         {
             let covered =
                 Covered::Whole { version: self.cache.version, items: None, stripes: Stripes::default() };
@@ -184,9 +195,13 @@ impl<S: StateMachine> Inode<S> {
         }
     }
 
-    /// Whether a lease on a part would be safe. That takes four unexpired grants (rule 2), and no change to the part
-    /// that is waiting, in flight or intended (rule 7).
+    /// Whether a lease on a part would be safe.
     fn may_lease(&mut self, cx: &Context, part: &Part) -> bool {
+        self.is_still(cx, part) && self.cache.state.may_lease(part)
+    }
+
+    /// Whether there are four unexpired grants (rule 2), and no change to a part is waiting or in flight (rule 7).
+    fn is_still(&mut self, cx: &Context, part: &Part) -> bool {
         let changes =
             |call: &Call<S>| call.is_write() && (*part == Part::Whole || call.changes.contains(part));
         let is_settled = *part != Part::Whole || self.pipeline.is_empty() && !self.pipeline.has_deferred();
@@ -195,7 +210,6 @@ impl<S: StateMachine> Inode<S> {
             "lease-02-lease-after-the-lock-term",
             !cx.lessor.is_releasing(self.id)
         ) && is_settled
-            && self.cache.state.may_lease(part)
             && !unless_planted!(
                 self.queue.iter().any(changes),
                 "lease-07-lease-what-a-waiting-write-changes",

@@ -5,6 +5,9 @@
 //!
 //! The copy under a lease on the whole inode is the inode's ordinary cache. So a client has either that lease or a lock
 //! term, and never both.
+//!
+//! That lease can outlast the client's own writes (rule 12). One that only records what is decided runs on the copy too. After
+//! a write of data the copy is not read again, but the lease goes on covering a reference.
 
 use std::collections::BTreeMap;
 
@@ -13,13 +16,13 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::message::InodeRequest;
 use sixfold_protocol::read_lease::{Covered, Part, ReadLease};
 use sixfold_protocol::timing::{COVER_USED_FOR, HEDGE_AFTER, PART_LEASE_USED_FOR};
-use sixfold_protocol::{InodeId, Instant};
+use sixfold_protocol::{InodeId, Instant, is_planted};
 
 use super::Inode;
 use super::fetch::Source;
 use crate::call::Call;
 use crate::context::Context;
-use crate::{Answer, CommittedView, Object, StateMachine, Stop};
+use crate::{Answer, CommittedView, Data, Object, StateMachine, Stop};
 
 /// The most items of one inode that a client has leases on.
 const ITEMS_MAX: usize = 256;
@@ -34,6 +37,8 @@ pub(super) struct Leases<S> {
     /// That of the latest lease. Every earlier lease has arrived too.
     serial: u64,
     is_whole: bool,
+    /// The home has been told that this client's own writes need not recall the lease on the whole.
+    is_spared: bool,
     /// A state whose stable part is current, and when it came.
     stable: Option<(S, Instant)>,
     items: BTreeMap<Key, Option<Bytes>>,
@@ -72,7 +77,7 @@ impl<S: StateMachine> Leases<S> {
     /// Stops trusting a part, and returns whether there was a lease on it.
     fn end(&mut self, part: &Part) -> bool {
         match part {
-            Part::Whole => std::mem::take(&mut self.is_whole),
+            Part::Whole => std::mem::take(&mut self.is_whole) | std::mem::take(&mut self.is_spared),
             Part::Stable => {
                 self.items.clear();
                 self.stable.take().is_some()
@@ -88,6 +93,14 @@ impl<S: StateMachine> Leases<S> {
             && cx.session(self.inode, self.slot).serial() == self.session
         {
             cx.sessions.send_about(self.inode, self.slot, InodeRequest::ReturnLease(part, self.serial));
+        }
+    }
+
+    fn spare(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.is_spared, true)
+            && cx.session(self.inode, self.slot).serial() == self.session
+        {
+            cx.sessions.send_about(self.inode, self.slot, InodeRequest::SpareLease(self.serial));
         }
     }
 
@@ -109,7 +122,18 @@ impl<S: StateMachine> Inode<S> {
             self.give_leases_back(cx);
         }
         let items = BTreeMap::new();
-        let new = || Box::new(Leases { inode, slot, session, serial, is_whole: false, stable: None, items });
+        let new = || {
+            Box::new(Leases {
+                inode,
+                slot,
+                session,
+                serial,
+                is_whole: false,
+                is_spared: false,
+                stable: None,
+                items,
+            })
+        };
         let leases = self.leases.get_or_insert_with(new);
         leases.serial = serial;
         self.forwards.note_seen(seen);
@@ -129,13 +153,9 @@ impl<S: StateMachine> Inode<S> {
                     .extend(item.filter(|(_, value)| value.as_ref().map_or(0, Bytes::len) <= ITEM_BYTES));
             }
             Covered::Whole { version, items, stripes } => {
-                leases.is_whole = true;
+                (leases.is_whole, leases.is_spared) = (true, false);
                 if !is_cache_in_use {
-                    // A new inode is leased with its deferred changes, which have no version of their own.
-                    if self.cache.version != version
-                        || self.cache.is_blank()
-                        || self.cache.metadata.state != metadata.state
-                    {
+                    if !self.cache.is_at(version, &metadata) {
                         self.fetches.cancel();
                         self.cache = crate::cache::Cache::new(inode, version, metadata);
                     }
@@ -160,8 +180,25 @@ impl<S: StateMachine> Inode<S> {
     pub(super) fn give_back_for_writes(&mut self, cx: &mut Context) {
         let Some(leases) = &mut self.leases else { return };
         for call in self.queue.iter().filter(|call| call.is_write()) {
-            call.changes.iter().chain([&Part::Whole]).for_each(|part| leases.give_back(cx, part.clone()));
+            call.changes.iter().for_each(|part| leases.give_back(cx, part.clone()));
+            let is_of_data = matches!(call.properties.data, Data::Write(_) | Data::Append);
+            if is_of_data && (leases.is_whole || leases.is_spared) && cx.references.rests_on_cover(self.id) {
+                leases.is_whole &= is_planted!("lease-12-read-a-copy-that-an-own-write-has-changed");
+                leases.spare(cx);
+            } else if !(call.properties.may_defer && leases.is_spared) {
+                leases.give_back(cx, Part::Whole);
+            }
         }
+    }
+
+    /// Runs a write that only records what is decided on the leased copy, which so stays true.
+    fn keep_copy_true(&mut self, cx: &mut Context, call: &mut Call<S>) {
+        let Some(leases) = self.leases.as_mut().filter(|leases| leases.is_whole) else { return };
+        let committed = self.cache.version.seq;
+        let mut object = Object::new(self.id, (cx.now, cx.wall), cx.sessions, committed, &mut self.cache);
+        let has_run = !object.is_blank() && S::apply(&mut call.op, &mut object).is_ok();
+        object.finish();
+        if has_run { leases.spare(cx) } else { leases.give_back(cx, Part::Whole) }
     }
 
     /// The same for a write that a home is about to make for this client.
@@ -192,6 +229,9 @@ impl<S: StateMachine> Inode<S> {
         }
         for _ in 0..self.queue.len() {
             let Some(mut call) = self.queue.take(1).next() else { break };
+            if call.properties.may_defer {
+                self.keep_copy_true(cx, &mut call);
+            }
             match self.try_leases(cx, &mut call) {
                 Tried::Answered(answer) => {
                     cx.stats.leased_reads += 1;

@@ -152,7 +152,12 @@ fn inode_request<P: Payloads>(
     request: &InodeRequest,
 ) -> Result<Verdict, Invalid> {
     // Every create on a set depends on its counter, so clients only ask the counter's home for numbers.
-    if inode.is_counter() && !matches!(request, InodeRequest::Forward(_) | InodeRequest::ReturnLease(..)) {
+    if inode.is_counter()
+        && !matches!(
+            request,
+            InodeRequest::Forward(_) | InodeRequest::ReturnLease(..) | InodeRequest::SpareLease(_)
+        )
+    {
         sender.needs(Role::Admin)?;
     }
     match request {
@@ -184,6 +189,7 @@ fn inode_request<P: Payloads>(
         InodeRequest::Notify(sent) => notify::<P>(sender, sent)?,
         InodeRequest::Unnoticed(_, change) => sender.needs(Role::Client).and_then(|()| of_entries(change))?,
         InodeRequest::ReturnLease(returned, _) => part(returned)?,
+        InodeRequest::SpareLease(_) => {}
         InodeRequest::Forward(forwarded) => forward::<P>(sender, inode, forwarded)?,
         InodeRequest::Fetch { serial: _, at: _, want: wanted } => want(wanted)?,
         InodeRequest::OfferRelay(Offer { grant: _, sources: _ }) => sender.needs(Role::Client)?,

@@ -50,7 +50,7 @@ forms! {
         3 RequestPromise { 0 grant: GrantId, 1 epoch: u64 },
         4 Append { 0 entry: Shared<LogEntry>, 1 committed: Version }, 5 Committed(0 version: Version), 6 CatchUp,
         7 Forward(0 forward: Box<Forward>), 8 Fetch { 0 serial: u64, 1 at: Version, 2 want: Want },
-        9 ReturnLease(0 part: Part, 1 serial: u64),
+        9 ReturnLease(0 part: Part, 1 serial: u64), 110 SpareLease(0 serial: u64),
         22 Notify(0 notice: Box<Notice>), 23 Unnoticed(0 version: Version, 1 change: NoticedChange), 18 Heeded(0 id: OpId),
         19 OfferRelay(0 offer: Offer), 20 Relayed(0 serial: u64, 1 signed: Option<Box<Signed>>),
         21 Attest(0 serial: u64, 1 question: Box<Question>), 40 Heeding(0 id: OpId),

@@ -388,7 +388,7 @@ fn kind(request: &Request) -> Option<&'static str> {
         Request::Inode(_, InodeRequest::Release { .. }) => "release",
         Request::Inode(_, InodeRequest::Fetch { .. }) => "fetch",
         Request::Inode(_, InodeRequest::Forward(_)) => "forward",
-        Request::Inode(_, InodeRequest::ReturnLease(..)) => "return lease",
+        Request::Inode(_, InodeRequest::ReturnLease(..) | InodeRequest::SpareLease(_)) => "return lease",
         Request::RenewReadLeases(_) => "renew",
         _ => "other",
     })

@@ -239,8 +239,10 @@ pub const IN_THE_WAY_MAX: Duration = DEAF_MAX.saturating_sub(secs(1));
 pub const HELD_UP: Duration = millis(100);
 /// How long servers that answer pings may take to sync before the lock is taken afresh.
 pub const STALL_MAX: Timeout = Timeout::new(3000, 4);
-/// How long a deferred change waits for an entry to carry it.
-pub const DEFER_MAX: Duration = millis(200);
+/// How long a deferred change waits at a home for an entry to carry it. No other client could have a lease meanwhile in any case.
+pub const DEFER_MAX: Duration = LEASE_AFTER.saturating_sub(LEADER_TICK).saturating_sub(LEADER_TICK);
+/// The same at any other leader, which may leave at any moment, and for an inode that only waits to be deleted.
+pub const BRIEF_DEFER_MAX: Duration = millis(200);
 /// A read may be ordered before entries in flight only while they are younger than this. Later, their writer may have
 /// been told that they failed, and a failed write must not appear after a read that missed it.
 pub const OVERTAKE_MAX: Duration = millis(100);

@@ -51,7 +51,7 @@ impl GarbageCollector {
         Self { id, client, home, under_way: Mutex::default(), allowance: Allowance::default() }
     }
 
-    /// Has this server's home delete an orphan. The inode's own home is the first to try, and usually holds the lock
+    /// Has this server's home delete an orphan, or relay that to the inode's own home, which usually holds the lock
     /// already. Taking the lock from it would cost twice as many messages as the deletion.
     async fn collect_orphan(&self, abandoned: &Abandoned, last_seen: InodeState) -> sixfold_fs::Result<()> {
         let (home, inode, steady) = (self.home.clone(), abandoned.inode, abandoned.steady.clone());

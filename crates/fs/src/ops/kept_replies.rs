@@ -44,8 +44,7 @@ pub struct ReplyPage {
 impl Operation for ListReplies {
     type Output = ReplyPage;
     // It takes the lock that the write after it will need.
-    const PROPERTIES: Properties =
-        Properties { reply_bytes: COPY_BYTES, is_step: true, ..Properties::IDEMPOTENT_WRITE };
+    const PROPERTIES: Properties = Properties { reply_bytes: COPY_BYTES, ..KeepReplies::PROPERTIES };
     no_limits!(before, keep, from);
 
     fn apply(&self, inode: &mut View) -> Step<ReplyPage> {

@@ -115,7 +115,7 @@ pub struct CollectOrphan {
 
 impl Operation for CollectOrphan {
     type Output = ();
-    const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
+    const PROPERTIES: Properties = Properties { prefers_home: true, ..Properties::IDEMPOTENT_WRITE };
     no_limits!(was_born, kept_before);
 
     fn changes(&self) -> Vec<Part> {

@@ -10,6 +10,7 @@ use sixfold_fs::item::{DirEntry, vote_slot_key};
 use sixfold_fs::ops::{SetAttrs, SetName, Touch, Vote};
 use sixfold_fs::{Client, Error, InodeState, LogError, Rename};
 use sixfold_protocol::entry::Change;
+use sixfold_protocol::reference::Flags;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime, access};
 
 use crate::harness::{Farm, ROOT, SECOND, new};
@@ -128,6 +129,24 @@ fn a_file_can_be_truncated_and_locked_while_its_move_into_another_set_is_in_doub
             .await
     });
     assert_eq!(farm.wait(calls, SECOND / 2), Some(Ok(None)));
+}
+
+#[test]
+fn a_file_that_is_open_or_has_another_name_has_a_stat_while_its_move_is_in_doubt() {
+    for case in 0..3 {
+        let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+        let (mount, other) = (farm.idle_mount(), farm.idle_mount());
+        let dir = directory_in(&mut farm, mount, SetId(1));
+        let file = farm.create(mount, ROOT, "file", new(Kind::File));
+        let _open = [mount, other].get(case).map(|node| farm.client(*node).refer(file, Flags::SIZE));
+        if _open.is_none() {
+            farm.call(mount, async move |client| client.link(file, ROOT, "second".into()).await);
+        }
+        let stat = async move |client: Client| client.stat(file).await;
+        let before = farm.call(other, stat).0;
+        leave_move_in_doubt(&mut farm, mount, dir);
+        assert_eq!(farm.answer(other, stat), Ok(before), "case {case}");
+    }
 }
 
 #[test]

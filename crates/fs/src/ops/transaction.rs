@@ -30,6 +30,8 @@ const ENDING: Properties =
     Properties { is_step: true, needs_no_credit: true, ..Properties::IDEMPOTENT_WRITE };
 
 /// Checks a transaction's edits of this inode, and keeps them possible. A sole decider makes them at once.
+///
+/// Gives whether the call must wait until they have been carried out here (rule 14).
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Vote {
     pub intent: Intent,
@@ -61,7 +63,7 @@ pub struct Heritage {
 }
 
 impl Operation for Vote {
-    type Output = ();
+    type Output = bool;
     const PROPERTIES: Properties = Properties::WRITE;
 
     fn properties(&self) -> Properties {
@@ -97,7 +99,7 @@ impl Operation for Vote {
         Reads { part: self.changes().pop().filter(|_| decides_alone), ..Reads::default() }
     }
 
-    fn apply(&self, inode: &mut View) -> Step<()> {
+    fn apply(&self, inode: &mut View) -> Step<bool> {
         let Intent { tx, slot, deciders, edits, .. } = &self.intent;
         let decider = deciders.iter().find(|decider| decider.inode == inode.id());
         let decides_alone = decider.is_some() && deciders.len() == 1;
@@ -129,7 +131,18 @@ impl Operation for Vote {
         }
         self.check(inode, edits)?;
 
-        let intent = Intent { time: inode.wall(), mtime: None, ..self.intent.clone() };
+        let mut intent = Intent { time: inode.wall(), mtime: None, ..self.intent.clone() };
+        for edit in &mut intent.edits {
+            if let Edit::Touch(touch) = edit {
+                let has_one_name = inode.state().attrs().is_some_and(|attrs| attrs.links == 1);
+                touch.is_secluded &= unless_planted!(
+                    has_one_name && inode.company().is_none(),
+                    "transaction-14-take-any-file-for-secluded",
+                    true
+                );
+            }
+        }
+        let is_awaited = edits.iter().any(Edit::changes_stat) && intent.shows_once_resolved(inode.id());
         if decides_alone {
             fetch_pointers(inode, edits)?;
             let laid_before = inode.state().intents.len();
@@ -149,7 +162,7 @@ impl Operation for Vote {
         } else {
             inode.state_mut().intents.push(intent);
         }
-        Ok(())
+        Ok(is_awaited)
     }
 }
 

@@ -5,6 +5,7 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::{OptionFuture, RemoteHandle, join, join_all, pending, select, try_join_all};
+use parking_lot::Mutex;
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
 
@@ -14,8 +15,8 @@ use super::{FarVotes, Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Kind, Role};
 use crate::item::DirEntry;
 use crate::ops::{
-    Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Made, Move, Outcome, Peek, RecallLeases,
-    Resolve, ResolveNow, SetName, Touch, Unlink, Vote,
+    Conditions, Decide, Edit, HasIntent, HasVoted, Made, Move, Outcome, Peek, RecallLeases, Resolve,
+    ResolveNow, SetName, Touch, Unlink, Vote,
 };
 use crate::pointer::Pointer;
 use crate::{Client, Conflict, Error, Locking, LogError, Result, placement};
@@ -46,8 +47,10 @@ pub(super) struct Attempt<'a> {
     spot: Option<Spot<'a>>,
     /// The inodes that may have an intent.
     laid: BTreeSet<InodeId>,
+    /// Those whose intents a `stat` would leave out if it could not reach a decider (rule 14).
+    unshown: Mutex<Vec<InodeId>>,
     /// A birth that this attempt has stopped waiting for.
-    slow_birth: Option<RemoteHandle<Result<()>>>,
+    slow_birth: Option<RemoteHandle<Result<bool>>>,
     began_at: Instant,
     has_committed: bool,
 }
@@ -82,6 +85,7 @@ impl<'a> Attempt<'a> {
             turn,
             spot: None,
             laid,
+            unshown: Mutex::default(),
             slow_birth: None,
             began_at: client.now(),
             has_committed: false,
@@ -109,19 +113,8 @@ impl<'a> Attempt<'a> {
         outcome.and(shown)
     }
 
-    /// The inodes whose intents a `stat` would leave out if it could not reach a decider (rule 14).
-    fn unshown(&self) -> Vec<InodeId> {
-        if self.laid.iter().all(|inode| inode.set() == self.directory().set()) {
-            return Vec::new();
-        }
-        let is_awaited = |(inode, edits): &(&InodeId, &Vec<Edit>)| {
-            edits.iter().any(Edit::changes_stat) && self.intent(edits.to_vec()).shows_once_resolved(**inode)
-        };
-        self.parts.iter().filter(is_awaited).map(|(inode, _)| *inode).collect()
-    }
-
     async fn show_across_sets(&mut self) -> Result<()> {
-        let awaited = self.unshown();
+        let awaited = self.unshown.lock().clone();
         if !awaited.is_empty() {
             show(&self.marking(), self.directory(), self.tx, &awaited).await?;
             self.laid.retain(|inode| !awaited.contains(inode));
@@ -178,7 +171,8 @@ impl<'a> Attempt<'a> {
                     if self.has_a_say(inode) {
                         edits.push((inode, Move(pointer.dir).into()));
                     }
-                    edits.push((inode, Touch { pointer: Some(pointer) }.into()));
+                    let is_secluded = self.client.reference_flags(inode).is_empty();
+                    edits.push((inode, Touch { pointer: Some(pointer), is_secluded }.into()));
                 }
             }
         }
@@ -368,10 +362,7 @@ impl<'a> Attempt<'a> {
                 && client.is_writable(dir.set())
         });
         if let Some((new, Role::NewInode)) = second {
-            self.term = match client.is_ours(new) {
-                true => client.term(new),
-                false => client.apply(new, LockTerm).await?,
-            };
+            self.term = client.numbers().lock_term(client, new).await?;
             second = second.filter(|_| self.term.is_some());
         }
         let decider = |(inode, role)| {
@@ -493,7 +484,7 @@ impl<'a> Attempt<'a> {
         let client = if vote.decides.is_some() { &self.deciding(inode) } else { self.client };
         if vote.decides.is_some() && client.errand().is_some() {
             let mut request = client.request(vote);
-            request.answer = Some(Box::new(Made { tx: self.tx, unshown: self.unshown() }));
+            request.answer = Some(Box::new(Made { tx: self.tx, unshown: self.unshown.lock().clone() }));
             return client.send(inode, request).await.map(drop);
         }
         self.interpret(inode, client.apply_under_file_locks(inode, vote).await)
@@ -518,8 +509,8 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// What an inode's answer means if the inode is gone.
-    fn interpret(&self, inode: InodeId, answer: Result<()>) -> Result<()> {
+    /// Heeds an inode's answer, and says what that means if the inode is gone.
+    fn interpret(&self, inode: InodeId, answer: Result<bool>) -> Result<()> {
         let edits = &self.parts[&inode][..];
         let (is_victim, is_new) = (matches!(edits, [Edit::Unlink(_)]), matches!(edits, [Edit::Birth(_)]));
         match answer {
@@ -541,7 +532,7 @@ impl<'a> Attempt<'a> {
                 self.client.numbers().note_taken(self.client, inode);
                 Err(Error::Conflict(Conflict::Aborted))
             }
-            answer => answer,
+            answer => answer.map(|is_unshown| self.unshown.lock().extend(is_unshown.then_some(inode))),
         }
     }
 

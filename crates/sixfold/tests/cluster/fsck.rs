@@ -57,7 +57,7 @@ impl Vandal {
             host: None,
         };
         let (client, vote) = (self.0.client().clone(), Vote { decides, ..Vote::new(intent) });
-        assert_eq!(self.0.block_on(async move { client.apply(inode, vote).await }), Ok(()));
+        self.0.block_on(async move { client.apply(inode, vote).await }).unwrap();
     }
 
     fn edit(&self, inode: InodeId, edit: impl Into<Edit>) {

@@ -5,9 +5,11 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use rustc_hash::FxHasher;
+use sixfold_fs::ops;
 use sixfold_protocol::machine::Event;
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
 
+use crate::tally::Tally;
 use crate::world::NodeId;
 
 /// Longer lines are cut, for the rest is mostly data.
@@ -28,11 +30,13 @@ pub enum Detail {
 pub(crate) struct Trace {
     detail: Detail,
     hasher: FxHasher,
+    /// If a test asks for it, the count of each kind of message.
+    pub(crate) messages: Option<Tally>,
 }
 
 impl Trace {
     pub(crate) fn new(detail: Detail) -> Self {
-        Self { detail, hasher: FxHasher::default() }
+        Self { detail, hasher: FxHasher::default(), messages: None }
     }
 
     pub(crate) fn fingerprint(&self) -> u64 {
@@ -48,12 +52,29 @@ impl Trace {
 
     pub(crate) fn event(&mut self, now: Duration, from: NodeId, to: NodeId, event: &Event) {
         (now, from, to).hash(&mut self.hasher);
+        if let Some(messages) = &mut self.messages {
+            messages.add(&kind(event), 1);
+        }
         if self.detail >= Detail::Messages {
             let line = describe(event);
             let line = &line[..line.floor_char_boundary(LINE_BYTES_MAX)];
             println!("{:10.6}   {from} > {to} {line}", now.as_secs_f64());
         }
     }
+}
+
+/// The name of a message, or of the operation that it forwards.
+fn kind(event: &Event) -> String {
+    let text = match event {
+        Event::Request(_, Request::Inode(_, InodeRequest::Forward(forward))) => {
+            ops::Request::decode(&forward.op).map_or("Forward", |it| it.op.properties().name).to_owned()
+        }
+        Event::Request(_, Request::Inode(_, InodeRequest::Append { .. })) => "Append".to_owned(),
+        Event::Request(_, Request::Inode(_, request)) => format!("{request:?}"),
+        Event::Reply(_, Reply::Inode(_, reply)) => format!("{reply:?}"),
+        event => describe(event),
+    };
+    text.chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
 fn describe(event: &Event) -> String {

@@ -4,6 +4,7 @@
 
 mod access_lists;
 mod audits;
+mod births;
 mod blackouts;
 mod catching_up;
 mod contended_names;
@@ -23,6 +24,7 @@ mod limping;
 mod lock_moves;
 mod mends;
 mod mixes;
+mod name_costs;
 mod notices;
 mod page_leases;
 mod pauses;

@@ -60,6 +60,7 @@ pub struct Conditions {
 pub struct Heritage {
     pub group: Option<u32>,
     pub list: Option<AccessList>,
+    pub project: sixfold_protocol::id::ProjectId,
 }
 
 impl Operation for Vote {
@@ -187,7 +188,7 @@ impl Vote {
             unless_planted!(inode.permission()?.ownership()?, "sticky-bit-without-the-owner");
         }
         if let Some(heritage) = heritage
-            && *heritage != inode.permission()?.heritage()
+            && *heritage != inode.permission()?.heritage(inode.attrs()?.project)
         {
             return refuse(Conflict::GroupChanged);
         }

@@ -17,21 +17,29 @@ use super::{Change, Lessons, Place, Stamina, attempt_until_done};
 use crate::identity::Permissions;
 use crate::inode::InodeState;
 use crate::item::entry_key;
-use crate::ops::{Hold, LOCKED_MAX, Made, Op, Output, Peek, Request, RunErrand};
+use crate::ops::{Hold, LOCKED_MAX, Made, Op, Output, Peek, Request, RunErrand, StatAccess};
 use crate::permission::Check;
 use crate::{Client, Conflict, Error, Result, Rights};
 
 const HANDED_BACK: Error = Error::Conflict(Conflict::HandedBack);
 
-/// A directory counts as crowded until this client has left it alone for so long.
-const CROWDED_FOR: Duration = Duration::from_secs(60);
+/// A client that has been too slow in a directory tries again once it has changed nothing there for so long.
+const LEFT_TO_HOME_FOR: Duration = Duration::from_secs(60);
 
-pub(super) fn is_crowded(client: &Client, dir: InodeId) -> bool {
-    let (now, crowded) = (client.now(), &mut *client.coordinator().crowded.lock());
-    while crowded.front().is_some_and(|(_, used_at)| now - *used_at >= CROWDED_FOR) {
-        crowded.pop_front();
+/// Whether others want a name that this client has just looked up. A home leases no name that another client has lately changed.
+pub(super) fn is_contended(client: &Client, (dir, name): &Place) -> bool {
+    !client.would_lead(*dir) && !client.has_item(*dir, &entry_key(name))
+}
+
+/// Whether this client has been too slow in `dir`, and leads none of the `dirs` of a change. It then goes on leaving `dir` to its home.
+pub(super) fn is_left_to_home(client: &Client, dir: InodeId, dirs: &[InodeId]) -> bool {
+    let (now, left) = (client.now(), &mut *client.coordinator().left_to_homes.lock());
+    while left.front().is_some_and(|(_, used_at)| now - *used_at >= LEFT_TO_HOME_FOR) {
+        left.pop_front();
     }
-    crowded.contains_key(&dir)
+    left.contains_key(&dir)
+        && !dirs.iter().any(|dir| client.would_lead(*dir))
+        && left.insert(dir, now).is_some()
 }
 
 /// If a change in these directories may go to a home, the inodes on which this client has file locks.
@@ -94,10 +102,10 @@ struct Open {
 }
 
 impl Client {
-    /// Has this client leave the changes of a directory's names to its home, as it does once it has lost a race there.
+    /// Has this client send every change of a directory's names as an errand, as it does once it has been too slow there.
     pub fn note_crowd(&self, dir: InodeId) {
         let now = self.now();
-        self.coordinator().crowded.lock().insert(dir, now);
+        self.coordinator().left_to_homes.lock().insert(dir, now);
     }
 
     /// Runs another client's `request`, which may be an errand. The answer goes out on `link`.
@@ -134,20 +142,23 @@ async fn drive(home: &Client, dir: InodeId, order: RunErrand) -> Result<()> {
     let RunErrand { name, change, rank, hints, locked: _ } = order;
     let target = &(dir, name);
     let names = change.names(target);
-    let access = home.access(dir).await.map_err(Error::not_found_if_gone)?;
+    let access = home.guess(dir, StatAccess).await.map_err(Error::not_found_if_gone)?;
     let check =
         Check { caller: home.identity(), file: Permissions::of(dir, &access.attrs), lists: &access.lists };
     let is_sticky = check.is_restricted_by_sticky_bit();
-    // A call that is going to be refused must not get a place, since all behind it would lose theirs.
+    // A call that is going to be refused must not get a place, since all behind it would have to ask again.
     let is_permitted = check.access(Rights::WRITE | Rights::EXECUTE).is_ok();
     if !is_permitted && change.takes_any_victim() && names.len() == 1 {
         home.apply(dir, Peek(target.1.clone())).await.map_err(Error::not_found_if_gone)?;
     }
-    let shares = change.takes_any_victim() && is_permitted && !is_sticky;
+    let shares = change.takes_any_victim() && is_permitted;
     let sticky = is_sticky.then_some(dir).into_iter().collect();
     let lessons = Lessons { rank, sticky, turns_at: Some((target.clone(), shares)), ..Lessons::default() };
     let plan = async |entries| {
-        if names.is_empty() && home.entry(dir, &target.1).await?.is_some() {
+        if names.is_empty()
+            && home.guess(dir, Peek(target.1.clone())).await != Ok(None)
+            && home.entry(dir, &target.1).await?.is_some()
+        {
             return Err(Error::Exists);
         }
         change.clone().plan(home, target, entries).await
@@ -159,10 +170,9 @@ async fn drive(home: &Client, dir: InodeId, order: RunErrand) -> Result<()> {
 }
 
 impl Errand {
-    /// Fails if the errand is over, or has waited so long for its first turn that an attempt would probably be in vain.
-    pub(super) fn check_time(&self, now: Instant) -> Result<()> {
-        let has_begun = self.has_begun.load(Ordering::Relaxed);
-        if now >= self.deadline || !has_begun && now - self.arrived_at > self.deadline - now {
+    /// Comes before an attempt, or a further vote.
+    pub(super) fn go_on(&self, home: &Client) -> Result<()> {
+        if self.is_over(home) {
             return Err(HANDED_BACK);
         }
         self.has_begun.store(true, Ordering::Relaxed);
@@ -174,10 +184,18 @@ impl Errand {
         if self.came_to_home && !home.is_home_of(self.dir) { Err(HANDED_BACK) } else { Ok(()) }
     }
 
-    /// Fails unless the home may have these inodes vote.
+    /// Whether that is so, or too little time is left for a vote and then the anchor's. The first place in a line is its oldest. If
+    /// each in turn held the others up until its own deadline, none would ever commit.
+    fn is_over(&self, home: &Client) -> bool {
+        let parts = if self.has_begun.load(Ordering::Relaxed) { 4 } else { 2 };
+        self.deadline - home.now() <= (self.deadline - self.arrived_at) / parts
+            || self.check_home(home).is_err()
+    }
+
+    /// Fails unless the home may have these inodes vote now.
     pub(super) fn check_parts(&self, home: &Client, mut parts: impl Iterator<Item = InodeId>) -> Result<()> {
         let is_fit = |inode| takes_changes(home, inode) && !self.locked.contains(&inode);
-        if parts.all(is_fit) { Ok(()) } else { Err(HANDED_BACK) }
+        if parts.all(is_fit) { self.go_on(home) } else { Err(HANDED_BACK) }
     }
 
     /// Runs the anchor's vote in the mount's name (rule 16).
@@ -212,6 +230,10 @@ impl Errand {
             (None, Ok(())) => {}
             (None, _) if request.is_in_doubt() => {}
             (None, Err(Error::Conflict(Conflict::HandedBack))) if !self.has_begun.load(Ordering::Relaxed) => {
+            }
+            // The mount could do no better in a crowd, and would disturb it.
+            (None, Err(HANDED_BACK | Error::Log(LogError::Stalled(_)))) if self.is_over(home) => {
+                request.answer(Err(Error::Conflict(Conflict::Aborted)), None)
             }
             (None, Err(Error::Log(_) | Error::TooManyRetries(_))) => request.answer(Err(HANDED_BACK), None),
             (None, Err(error)) => request.answer(Err(error), None),

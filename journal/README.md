@@ -115,6 +115,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [seeing](decisions/seeing.md) | Seeing from the mounts, evicting by lease, and checking a moving tree | current |
 | [sequences](decisions/sequences.md) | One version for the stripes that are written in order | current |
 | [setting-aside](decisions/setting-aside.md) | When a store is set aside | current |
+| [short-cuts-for-names](decisions/short-cuts-for-names.md) | Short cuts for ordinary changes of names | current |
 | [simulator](decisions/simulator.md) | A simulator that can tell when it is blind | current |
 | [snapshot-eras](decisions/snapshot-eras.md) | A snapshot is the end of an era | current |
 | [stale-copies](decisions/stale-copies.md) | Sizes and link counts that the kernel discards | current |

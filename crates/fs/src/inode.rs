@@ -310,7 +310,6 @@ impl Intent {
     /// directory needs its `stat`, which therefore must not need another set.
     pub(crate) fn shows_once_resolved(&self, inode: InodeId) -> bool {
         self.only_moves_times_or_subdirectories()
-            && !self.edits.iter().any(|edit| matches!(edit, Edit::Touch(touch) if touch.is_secluded))
             && self.deciders.iter().any(|it| it.inode.set() != inode.set())
     }
 

@@ -217,7 +217,7 @@ fn no_pointers_encoding_changes_without_a_new_version_of_the_format() {
         .into(),
         Link { pointer: pointer() }.into(),
         Unlink { stamp: Some(stamp), dir: None }.into(),
-        Touch { pointer: pointer(), is_secluded: false }.into(),
+        Touch { pointer: pointer() }.into(),
         Repoint { from: pointer(), to: to.clone(), adds_link: true }.into(),
     ];
     let state = InodeState {

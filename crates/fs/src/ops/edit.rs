@@ -399,9 +399,6 @@ impl Rules for Move {
 pub struct Touch {
     /// The name after the rename.
     pub pointer: Option<Pointer>,
-    /// The file has no other name, and nobody has it open. So a `stat` comes by way of this rename's names, and may depend on
-    /// its decider as they do (rule 14).
-    pub is_secluded: bool,
 }
 
 impl Touch {

@@ -30,8 +30,6 @@ const ENDING: Properties =
     Properties { is_step: true, needs_no_credit: true, ..Properties::IDEMPOTENT_WRITE };
 
 /// Checks a transaction's edits of this inode, and keeps them possible. A sole decider makes them at once.
-///
-/// Gives whether the call must wait until they have been carried out here (rule 14).
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Vote {
     pub intent: Intent,
@@ -64,7 +62,7 @@ pub struct Heritage {
 }
 
 impl Operation for Vote {
-    type Output = bool;
+    type Output = ();
     const PROPERTIES: Properties = Properties::WRITE;
 
     fn properties(&self) -> Properties {
@@ -100,7 +98,7 @@ impl Operation for Vote {
         Reads { part: self.changes().pop().filter(|_| decides_alone), ..Reads::default() }
     }
 
-    fn apply(&self, inode: &mut View) -> Step<bool> {
+    fn apply(&self, inode: &mut View) -> Step<()> {
         let Intent { tx, slot, deciders, edits, .. } = &self.intent;
         let decider = deciders.iter().find(|decider| decider.inode == inode.id());
         let decides_alone = decider.is_some() && deciders.len() == 1;
@@ -132,18 +130,7 @@ impl Operation for Vote {
         }
         self.check(inode, edits)?;
 
-        let mut intent = Intent { time: inode.wall(), mtime: None, ..self.intent.clone() };
-        for edit in &mut intent.edits {
-            if let Edit::Touch(touch) = edit {
-                let has_one_name = inode.state().attrs().is_some_and(|attrs| attrs.links == 1);
-                touch.is_secluded &= unless_planted!(
-                    has_one_name && inode.company().is_none(),
-                    "transaction-14-take-any-file-for-secluded",
-                    true
-                );
-            }
-        }
-        let is_awaited = edits.iter().any(Edit::changes_stat) && intent.shows_once_resolved(inode.id());
+        let intent = Intent { time: inode.wall(), mtime: None, ..self.intent.clone() };
         if decides_alone {
             fetch_pointers(inode, edits)?;
             let laid_before = inode.state().intents.len();
@@ -163,7 +150,7 @@ impl Operation for Vote {
         } else {
             inode.state_mut().intents.push(intent);
         }
-        Ok(is_awaited)
+        Ok(())
     }
 }
 

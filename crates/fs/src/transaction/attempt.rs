@@ -7,7 +7,6 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::{OptionFuture, RemoteHandle, join, join_all, pending, select, try_join_all};
-use parking_lot::Mutex;
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
 
@@ -50,12 +49,10 @@ pub(super) struct Attempt<'a> {
     previous: Option<Entry>,
     /// The inodes that may have an intent.
     laid: BTreeSet<InodeId>,
-    /// Those whose intents a `stat` would leave out if it could not reach a decider (rule 14).
-    unshown: Mutex<Vec<InodeId>>,
     /// Besides those, the files that have voted as victims and have turned out to be none (rule 7).
     spared: BTreeSet<InodeId>,
     /// A birth that this attempt has stopped waiting for.
-    slow_birth: Option<RemoteHandle<Result<bool>>>,
+    slow_birth: Option<RemoteHandle<Result<()>>>,
     began_at: Instant,
     has_committed: bool,
 }
@@ -90,7 +87,6 @@ impl<'a> Attempt<'a> {
             turn,
             previous: None,
             laid,
-            unshown: Mutex::default(),
             spared,
             slow_birth: None,
             began_at: client.now(),
@@ -119,8 +115,19 @@ impl<'a> Attempt<'a> {
         outcome.and(shown)
     }
 
+    /// The inodes whose intents a `stat` would leave out if it could not reach a decider (rule 14).
+    fn unshown(&self) -> Vec<InodeId> {
+        if self.laid.iter().all(|inode| inode.set() == self.directory().set()) {
+            return Vec::new();
+        }
+        let is_awaited = |(inode, edits): &(&InodeId, &Vec<Edit>)| {
+            edits.iter().any(Edit::changes_stat) && self.intent(edits.to_vec()).shows_once_resolved(**inode)
+        };
+        self.parts.iter().filter(is_awaited).map(|(inode, _)| *inode).collect()
+    }
+
     async fn show_across_sets(&mut self) -> Result<()> {
-        let awaited = self.unshown.lock().clone();
+        let awaited = self.unshown();
         if !awaited.is_empty() {
             show(&self.marking(), self.directory(), self.tx, &awaited).await?;
             self.laid.retain(|inode| !awaited.contains(inode));
@@ -177,8 +184,7 @@ impl<'a> Attempt<'a> {
                     if self.has_a_say(inode) {
                         edits.push((inode, Move(pointer.dir).into()));
                     }
-                    let is_secluded = self.client.reference_flags(inode).is_empty();
-                    edits.push((inode, Touch { pointer: Some(pointer), is_secluded }.into()));
+                    edits.push((inode, Touch { pointer: Some(pointer) }.into()));
                 }
             }
         }
@@ -431,7 +437,7 @@ impl<'a> Attempt<'a> {
         let client = if vote.decides.is_some() { &self.deciding(inode) } else { self.client };
         if vote.decides.is_some() && client.errand().is_some() {
             let mut request = client.request(vote);
-            request.answer = Some(Box::new(Made { tx: self.tx, unshown: self.unshown.lock().clone() }));
+            request.answer = Some(Box::new(Made { tx: self.tx, unshown: self.unshown() }));
             return client.send(inode, request).await.map(drop);
         }
         self.interpret(inode, client.apply_under_file_locks(inode, vote).await)
@@ -456,8 +462,8 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Heeds an inode's answer, and says what that means if the inode is gone.
-    fn interpret(&self, inode: InodeId, answer: Result<bool>) -> Result<()> {
+    /// What an inode's answer means if the inode is gone.
+    fn interpret(&self, inode: InodeId, answer: Result<()>) -> Result<()> {
         let edits = &self.parts[&inode][..];
         let (is_victim, is_new) = (matches!(edits, [Edit::Unlink(_)]), matches!(edits, [Edit::Birth(_)]));
         match answer {
@@ -479,7 +485,7 @@ impl<'a> Attempt<'a> {
                 self.client.numbers().note_taken(self.client, inode);
                 Err(Error::Conflict(Conflict::Aborted))
             }
-            answer => answer.map(|is_unshown| self.unshown.lock().extend(is_unshown.then_some(inode))),
+            answer => answer,
         }
     }
 

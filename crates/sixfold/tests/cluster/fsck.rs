@@ -57,7 +57,7 @@ impl Vandal {
             host: None,
         };
         let (client, vote) = (self.0.client().clone(), Vote { decides, ..Vote::new(intent) });
-        self.0.block_on(async move { client.apply(inode, vote).await }).unwrap();
+        assert_eq!(self.0.block_on(async move { client.apply(inode, vote).await }), Ok(()));
     }
 
     fn edit(&self, inode: InodeId, edit: impl Into<Edit>) {

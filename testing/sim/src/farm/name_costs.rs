@@ -155,7 +155,7 @@ fn a_job_moves_between_queues() {
             Some(from) => turn.rename((from, name.clone()), (dir, name)).await,
         }
     });
-    assert_within(&cost, [3.4, 95.0, 5.3]);
+    assert_within(&cost, [3.8, 105.0, 5.8]);
 }
 
 #[test]
@@ -184,5 +184,5 @@ fn a_draft_replaces_its_mounts_own_name() {
         turn.create(draft.0, draft.1.clone(), LINE).await?;
         turn.rename(draft, (turn.dir(0), turn.name(0))).await
     });
-    assert_within(&cost, [11.8, 350.0, 13.5]);
+    assert_within(&cost, [11.8, 350.0, 14.5]);
 }

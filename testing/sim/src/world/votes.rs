@@ -62,7 +62,7 @@ impl Votes {
         };
         match answer {
             Forwarded::Done { result, .. } => match InodeState::decode_answer(result) {
-                Ok(Ok(Output::Flag(_)) | Err(Error::Log(LogError::Unknown { .. }))) => {}
+                Ok(Ok(Output::Done(())) | Err(Error::Log(LogError::Unknown { .. }))) => {}
                 _ => vote.tries.clear(),
             },
             Forwarded::Late { in_doubt: false, .. }
@@ -116,9 +116,7 @@ mod tests {
             take_lock: false,
             seen: None,
         };
-        assert!(
-            counts(1, done(Ok(Output::Flag(false)))) && counts(1, Forwarded::Declined { in_doubt: true })
-        );
+        assert!(counts(1, done(Ok(Output::Done(())))) && counts(1, Forwarded::Declined { in_doubt: true }));
         assert!(!counts(0, Forwarded::Declined { in_doubt: true }));
         assert!(!counts(2, done(Err(Error::Conflict(sixfold_fs::Conflict::Outdated)))));
         assert!(!counts(1, Forwarded::Late { in_doubt: false, has_moved: false }));

@@ -172,7 +172,7 @@ fn a_replace_that_has_its_place_gives_way_to_an_intent_on_its_target() {
 /// Has client 0 lay a hold that outranks every call, and never drop it.
 fn abandon_hold(world: &mut Lockstep, name: Bytes) -> Result<()> {
     let vote = Vote::new(Intent { rank: u64::MAX / 2, ..intent(&world.clients[0], &[], HoldName(name)) });
-    world.call(0, async move |client, _| client.apply(ROOT, vote).await).0.map(drop)
+    world.call(0, async move |client, _| client.apply(ROOT, vote).await).0
 }
 
 /// Rule 12.

@@ -36,6 +36,7 @@ use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
 use crate::ops::{ContestPageLease, Op, Operation, Output, Pass, Request, Stat};
 use crate::retries::Retries;
+use crate::sequences::Sequences;
 use crate::transaction::{self, Coordinator, Errand, FarVotes};
 use crate::{Conflict, Error, InodeState, Result, Stats};
 
@@ -69,6 +70,7 @@ struct Shared {
     numbers: InodeNumbers,
     file_locks: FileLocks,
     listings: Listings,
+    sequences: Sequences,
     bookmarks: Bookmarks,
     closes: Closes,
     coordinator: Coordinator,

@@ -3,6 +3,9 @@
 //! A listing itself fetches only names, because globs and searches for modules want no more. It leaves a note of each
 //! page that it gave. The first lookup of an entry that is not cached then fetches the attributes of that entry's whole page.
 //! And once a program has begun to read a second file of the page, the small files after it are read ahead.
+//!
+//! A program that lists one subdirectory after another is on a **walk**. The directories that it has yet to enter are fetched
+//! ahead, with their attributes if it has wanted any.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
@@ -17,15 +20,22 @@ use sixfold_protocol::timing::Timeout;
 use crate::Client;
 use crate::inode::{Attrs, Kind};
 use crate::item::position_of;
-use crate::ops::{LeaseListed, List, Read};
+use crate::ops::{LeaseListed, List, Listed, Preload, Read};
 
 /// Enough for a directory of half a million entries.
 const PAGES_MAX: usize = 4096;
-/// A program that goes through a tree comes back to a page from this many directories further down.
-const UNREAD_PAGES_MAX: usize = 8;
+/// How many pages are remembered: those that a walk has fetched ahead, and those that it will come back to.
+const UNREAD_PAGES_MAX: usize = 2 * LEAD_MAX;
+/// A walk has begun once so many listings in a row were of directories that earlier ones had shown.
+const WALK_STEPS_MIN: u32 = 3;
+/// Each of its steps has this many directories fetched, which bounds what a wrong guess wastes.
+const DIRECTORIES_PER_STEP: usize = 2;
+/// No more are fetched while so many have yet to be entered.
+const LEAD_MAX: usize = 16;
+const UNENTERED_MAX: usize = 1024;
 /// Each file that a program reads has this many others read ahead, which bounds what a wrong guess wastes.
 const READ_AHEAD_FILES: usize = 8;
-/// The most that is read ahead in one page. It is a quarter of the usual cache.
+/// The most that is read ahead in one page. It is a quarter of the smallest usual cache.
 const READ_AHEAD_BYTES_MAX: u64 = 16 << 20;
 /// How long a lookup waits for the attributes of the entries that were listed with its name.
 const PAGE_WITHIN: Timeout = Timeout::new(200, 3);
@@ -36,6 +46,45 @@ pub(crate) struct Listings {
     listed: Mutex<BTreeSet<(InodeId, u64)>>,
     /// The pages whose attributes were fetched last, the newest first.
     unread: Mutex<VecDeque<UnreadPage>>,
+    walk: Mutex<Walk>,
+}
+
+#[derive(Default)]
+struct Walk {
+    /// The subdirectories that listings have shown, the newest listing's first, and whether each has been fetched.
+    unentered: VecDeque<(InodeId, bool)>,
+    steps: u32,
+    wants_attrs: bool,
+    wants_contents: bool,
+}
+
+impl Walk {
+    /// Notes a page of a listing, and gives the directories to fetch.
+    fn step(&mut self, dir: InodeId, after: u64, listed: &[Listed]) -> Vec<InodeId> {
+        if after == 0 {
+            match self.unentered.iter().position(|(other, _)| *other == dir) {
+                Some(place) => {
+                    self.unentered.remove(place);
+                    self.steps = self.steps.saturating_add(1);
+                }
+                None => *self = Self::default(),
+            }
+        }
+        for line in listed.iter().rev().filter(|line| line.entry.kind == Kind::Directory) {
+            self.unentered.push_front((line.entry.inode, false));
+        }
+        self.unentered.truncate(UNENTERED_MAX);
+        if self.steps < WALK_STEPS_MIN || after != 0 {
+            return Vec::new();
+        }
+        let lead = self.unentered.iter().take(4 * LEAD_MAX).filter(|(_, is_fetched)| *is_fetched).count();
+        let next = self.unentered.iter_mut().filter(|(_, is_fetched)| !is_fetched);
+        let take = |(dir, is_fetched): &mut (InodeId, bool)| {
+            *is_fetched = true;
+            *dir
+        };
+        next.take(DIRECTORIES_PER_STEP.min(LEAD_MAX.saturating_sub(lead))).map(take).collect()
+    }
 }
 
 /// The small files of a page.
@@ -47,7 +96,24 @@ struct UnreadPage {
 }
 
 impl Listings {
-    pub(crate) fn note_page(&self, dir: InodeId, after: u64) {
+    /// Notes the page that a program has been given.
+    pub(crate) fn note_page(&self, client: &Client, dir: InodeId, after: u64, listed: &[Listed]) {
+        let (ahead, wants_attrs) = {
+            let mut walk = self.walk.lock();
+            (walk.step(dir, after, listed), walk.wants_attrs)
+        };
+        for next in ahead {
+            let fetcher = client.clone();
+            client.spawn(async move {
+                match wants_attrs {
+                    true => fetcher.listings().fetch_attrs(&fetcher, next, 0).await,
+                    false => _ = fetcher.apply(next, List::AfterPosition(0)).await,
+                }
+            });
+        }
+        if listed.is_empty() {
+            return;
+        }
         let mut pages = self.listed.lock();
         if pages.len() >= PAGES_MAX {
             pages.clear();
@@ -59,6 +125,7 @@ impl Listings {
     /// the calls that need those attributes to meet, and so are long waits: other entries may be on a set that is down.
     pub(crate) async fn fetch_page(&self, client: &Client, dir: InodeId, name: &[u8]) {
         let Some(after) = self.take_page(dir, position_of(name)) else { return };
+        self.walk.lock().wants_attrs = true;
         let (fetcher, (end, ended)) = (client.clone(), oneshot::channel());
         client.spawn(async move {
             fetcher.listings().fetch_attrs(&fetcher, dir, after).await;
@@ -99,10 +166,14 @@ impl Listings {
         let mut unread = self.unread.lock();
         let Some(page) = unread.iter_mut().find(|page| page.files.contains(&file)) else { return };
         page.left.retain(|&other| other != file);
-        if *page.first_read.get_or_insert(file) != file {
+        let is_second = *page.first_read.get_or_insert(file) != file;
+        let mut walk = self.walk.lock();
+        walk.wants_contents |= is_second && walk.steps >= WALK_STEPS_MIN;
+        if is_second || walk.wants_contents {
             for ahead in page.left.drain(..READ_AHEAD_FILES.min(page.left.len())) {
                 let reader = client.clone();
-                client.spawn(async move { _ = reader.apply(ahead, Read(0..COPY_BYTES as u64)).await });
+                client
+                    .spawn(async move { _ = reader.apply(ahead, Preload(Read(0..COPY_BYTES as u64))).await });
             }
         }
         unread.retain(|page| !page.left.is_empty());

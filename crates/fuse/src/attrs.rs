@@ -5,10 +5,12 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
 use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_fs::ops::{SetAttrs, SetTime};
-use sixfold_protocol::{InodeId, STRIPE, WallTime};
+use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE, WallTime};
 
-/// Programs size their buffers by this, and every write costs a round trip and a sync.
+/// Programs size their buffers by this, and fill them even to read one byte.
 const PREFERRED_IO_BYTES: u32 = 64 << 10;
+/// The same for an empty file, which is about to be written. Every write costs a round trip and a sync.
+const PREFERRED_WRITE_BYTES: u32 = IO_BYTES_MAX as u32;
 /// The unit of `st_blocks`.
 const SECTOR: u64 = 512;
 
@@ -30,7 +32,7 @@ pub(crate) fn file_attr(inode: InodeId, attrs: &Attrs) -> FileAttr {
         uid: attrs.uid,
         gid: attrs.gid,
         rdev: attrs.device,
-        blksize: PREFERRED_IO_BYTES,
+        blksize: if attrs.size == 0 { PREFERRED_WRITE_BYTES } else { PREFERRED_IO_BYTES },
         flags: attrs.generation,
     }
 }

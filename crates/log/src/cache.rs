@@ -4,7 +4,9 @@
 //! answered after it cannot undo the write.
 
 mod overwritten;
+mod shelves;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -17,6 +19,7 @@ use sixfold_protocol::runs::{Stripes, stripes_of};
 use sixfold_protocol::{InodeId, STRIPE, Version, unless_planted};
 
 pub(crate) use self::overwritten::Overwritten;
+pub(crate) use self::shelves::Shelves;
 use crate::StateMachine;
 
 /// What an item costs in memory besides its key and value.
@@ -49,6 +52,11 @@ pub(crate) struct Cache<S> {
     stripe_bytes: usize,
     /// At least the bytes that have been cut off those runs. A run is a slice, and keeps its whole buffer alive.
     slack_bytes: usize,
+    /// All the bytes that have ever been put into `stripes`, and all that have been read from there.
+    taken_bytes: u64,
+    read_bytes: Cell<u64>,
+    /// The stripe from which runs are next forgotten to make room. It goes round the data.
+    hand: u64,
 }
 
 impl<S: StateMachine> Cache<S> {
@@ -85,10 +93,20 @@ impl<S: StateMachine> Cache<S> {
     /// Roughly the memory in use.
     pub(crate) fn bytes(&self) -> usize {
         let rest = self.metadata.state.len() * METADATA_COPIES + self.known_stripes.len() * RANGE_BYTES;
-        self.stripe_bytes + self.slack_bytes + self.item_bytes + self.allocation_bytes() + rest
+        self.data_bytes() + self.item_bytes + self.allocation_bytes() + rest
     }
 
-    /// The part of that which records where the holes are.
+    /// The part of that which is data.
+    pub(crate) fn data_bytes(&self) -> usize {
+        self.stripe_bytes + self.slack_bytes
+    }
+
+    /// Whether much of the data has been read more than once.
+    pub(crate) fn is_reread(&self) -> bool {
+        self.read_bytes.get() / 3 > self.taken_bytes.min(self.metadata.length) / 2
+    }
+
+    /// The part of the memory which records where the holes are.
     pub(crate) fn allocation_bytes(&self) -> usize {
         (self.allocated.len() + self.known_allocation.len()) * RANGE_BYTES
     }
@@ -105,6 +123,27 @@ impl<S: StateMachine> Cache<S> {
         if keeps_allocation {
             (self.allocated, self.known_allocation) = (old.allocated, old.known_allocation);
         }
+    }
+
+    /// Forgets whole runs outside `kept`, until they come to `bytes`. Of a stream, the oldest go.
+    pub(crate) fn forget_runs(&mut self, mut bytes: usize, kept: &Range<u64>) {
+        let runs = self.stripes.by_first_stripe();
+        let spans = (runs.range(self.hand..).chain(runs.range(..self.hand)))
+            .map(|(&first, run)| first..first + (run.len() / STRIPE) as u64)
+            .filter(|span| span.end <= kept.start || kept.end <= span.start);
+        let is_needed = |span: &Range<u64>| {
+            let left = bytes.saturating_sub((span.end - span.start) as usize * STRIPE);
+            std::mem::replace(&mut bytes, left) > 0
+        };
+        for span in Vec::from_iter(spans.take_while(is_needed)) {
+            self.hand = span.end;
+            self.forget_stripes(span);
+        }
+    }
+
+    /// Forgets all the data, and nothing else.
+    pub(crate) fn forget_data(&mut self) {
+        self.forget_stripes(stripes_of(0..self.metadata.length));
     }
 
     /// Forgets these stripes, and nothing else.
@@ -124,6 +163,7 @@ impl<S: StateMachine> Cache<S> {
     pub(crate) fn read(&self, bytes: Range<u64>) -> Bytes {
         assert!(self.gaps(stripes_of(bytes.clone())).is_empty(), "a read of stripes that were not fetched");
         let length = (bytes.end - bytes.start) as usize;
+        self.read_bytes.set(self.read_bytes.get() + length as u64);
         let mut out = Vec::new();
         for (first, run) in self.stripes.within(stripes_of(bytes.clone())) {
             let start = first * STRIPE as u64;
@@ -143,6 +183,7 @@ impl<S: StateMachine> Cache<S> {
     /// `bytes` must have their buffer to themselves.
     pub(crate) fn write_stripes(&mut self, first: u64, bytes: Bytes) {
         self.stripe_bytes += bytes.len();
+        self.taken_bytes += bytes.len() as u64;
         self.punch(first..first + (bytes.len() / STRIPE) as u64);
         self.stripes.insert(first, bytes);
     }

@@ -253,7 +253,7 @@ pub const PROMISES_GRACE: Duration = millis(300);
 pub const PARKED_MAX: Duration = secs(2);
 /// How often busy inodes look at the time. No healthy operation waits for a tick.
 pub const LEADER_TICK: Duration = millis(50);
-/// A client that has had no call for this long keeps only a part of its cache, and a server probes its peers less often.
+/// A server that has had no call for this long keeps only a part of its cache, and probes its peers less often.
 pub const IDLE_AFTER: Duration = secs(5);
 /// A kept lock takes memory on six servers, so it must not outlast its use by much.
 pub const UNUSED_LOCK_MAX: Duration = secs(300);

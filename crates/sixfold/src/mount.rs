@@ -17,7 +17,7 @@ use sixfold_protocol::access::Role;
 use crate::clock;
 use crate::metrics::{self, Page};
 use crate::process::{MOUNT_NICENESS, ask_for_priority, on_termination, say};
-use crate::{allocator, trust};
+use crate::{allocator, cache_size, trust};
 
 /// How long a mount that is stopping waits for its own use of the mount point to end, and then for the FUSE session.
 const TIDY_WITHIN: Duration = Duration::from_millis(100);
@@ -39,7 +39,7 @@ pub(crate) struct Args {
     /// How to take locks: `home`, or the slower `eager` or `per-op`, which are for comparison. Every mode keeps every promise.
     #[arg(long, value_name = "MODE", default_value_t)]
     locking: Locking,
-    /// The most memory to use for cached data. An idle mount keeps an eighth of it.
+    /// The most memory to use for the cache, which shrinks when the machine runs short [default: a sixteenth, from 64 to 8192].
     #[arg(long, value_name = "MIB")]
     cache: Option<u32>,
     /// Refuse every change, as a mount with a read-only credential always does.
@@ -214,7 +214,14 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 
     // After a signal, the mount does not wait for open files to be closed. A write is committed before it
     // returns, so only mappings have anything left to save.
-    let (outcome, signal) = match ended.recv()? {
+    let setting = connection.client().cache_limit();
+    let end = loop {
+        match ended.recv_timeout(cache_size::FIT_EVERY) {
+            Err(mpsc::RecvTimeoutError::Timeout) => cache_size::fit(&connection, setting),
+            end => break end?,
+        }
+    };
+    let (outcome, signal) = match end {
         End::Session(outcome) => (outcome, None),
         End::Signal(signal) => {
             (leave(args, &unmounter).inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))), Some(signal))
@@ -250,7 +257,8 @@ fn connect(args: &Args) -> Result<(Access, Connection, Top)> {
     let seconds = args.wait_for_servers.unwrap_or(if args.hard { u32::MAX } else { USUAL_WAIT_SECONDS });
     let until = Instant::now() + Duration::from_secs(seconds.into());
     let access = keep_trying(until, || args.access.load(Role::Client))?;
-    let cache_bytes = args.cache.map(|mebibytes| (mebibytes as usize) << 20);
+    let cache_bytes =
+        Some(args.cache.map_or_else(|| cache_size::usual_bytes(1), |mebibytes| (mebibytes as usize) << 20));
     let (doubts_clock, name) = (args.clock.is_doubted(), args.at.display().to_string());
     let connection =
         Connection::start(&access, Options { doubts_clock, locking: args.locking, cache_bytes, name })?;

@@ -134,6 +134,8 @@ pub enum Workload {
     Paths,
     /// Unpack, list and remove a tree of small files.
     Smallfiles,
+    /// One desk's day, at least once through: a tree of 2,400 files, and a file of 256 MiB in calls of several sizes.
+    Everyday,
     /// The physical limit: the same durable write, with only sockets and fdatasync. MOUNT is a
     /// directory on the local disk to measure [default: /var/tmp].
     Floor,
@@ -186,6 +188,8 @@ impl Args {
             _ if self.server.is_some() => 0,
             // The second one makes the path.
             Workload::Paths => 2,
+            // The last one only reads what the one before it has written.
+            Workload::Everyday => self.part.share(0..self.clients()).count() + 1,
             _ => self.part.share(0..self.clients()).count(),
         }
     }
@@ -207,7 +211,7 @@ impl Args {
             Workload::Rename => self.clients.or(given).unwrap_or(40),
             Workload::Peak => self.clients.or(given).unwrap_or(600),
             Workload::FarmFloor => self.clients.unwrap_or(600),
-            Workload::Smallfiles => self.clients.unwrap_or(1),
+            Workload::Smallfiles | Workload::Everyday => self.clients.unwrap_or(1),
             Workload::Floor | Workload::Rotation | Workload::Flock | Workload::LockFile => self.writers(),
         }
     }

@@ -62,6 +62,15 @@ pub enum Kind {
     Untar,
     ListTree,
     RemoveTree,
+    // In a day at one desk.
+    WriteBy8k,
+    WriteBy128k,
+    ColdRead,
+    RereadBy8k,
+    RereadByEightThreads,
+    ColdTreeRead,
+    WarmTreeRead,
+    ThousandStats,
 }
 
 /// The kinds that a program chooses from, each with its weight.
@@ -82,7 +91,7 @@ impl Kind {
             Workload::LockFile => &[Self::LockFileTurn],
             Workload::Frames => &[Self::FrameWrite],
             Workload::Paths => &[Self::Stat],
-            Workload::Smallfiles => &[Self::Untar],
+            Workload::Smallfiles | Workload::Everyday => &[Self::Untar],
         }
     }
 }

@@ -59,6 +59,7 @@ fn every_workload_passes_on_a_sound_file_system_and_leaves_nothing_behind() {
         ("peak --clients 12", Kind::FailedLookup),
         ("paths", Kind::FailedLookup),
         ("smallfiles", Kind::Untar),
+        ("everyday", Kind::RemoveTree),
         ("floor --writers 1", Kind::Write),
         ("floor --writers 5", Kind::Write),
         ("farm-floor --clients 12", Kind::Rename),

@@ -92,7 +92,11 @@ impl Client {
                     }
                     retries.next(self, dir).await?;
                 }
-                attrs => return Ok(Found { inode, stamp, attrs: attrs?, has_only_permissions }),
+                attrs => {
+                    let found = Found { inode, stamp, attrs: attrs?, has_only_permissions };
+                    self.shared.sequences.note_found(self, dir, &name, &found);
+                    return Ok(found);
+                }
             }
         }
     }

@@ -147,12 +147,33 @@ impl Operation for Read {
         inode.read(self.0.start.min(end)..end)
     }
 
-    /// With no write in flight, a read takes the usual way, on which the leader reads ahead.
     fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Bytes> {
-        let state =
-            view.earlier_state().filter(|it| it.page_holder.or(view.latest().page_holder).is_none())?;
+        let state = view.state().filter(|it| it.page_holder.or(view.latest().page_holder).is_none())?;
         let end = self.0.end.min(state.attrs().filter(|attrs| attrs.kind == Kind::File)?.size);
-        view.earlier_data(self.0.start.min(end)..end)
+        view.data(self.0.start.min(end)..end)
+    }
+}
+
+/// Has these bytes of a file cached, for a [`Read`] that is expected.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Preload(pub Read);
+
+impl Operation for Preload {
+    type Output = ();
+    const PROPERTIES: Properties = Read::PROPERTIES;
+
+    fn properties(&self) -> Properties {
+        self.0.properties()
+    }
+
+    fn validate(&self, sender: Sender) -> Checked {
+        self.0.validate(sender)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        let Self(Read(bytes)) = self;
+        let end = bytes.end.min(inode.file()?.size);
+        inode.need(Some(bytes.start.min(end)..end))
     }
 }
 

@@ -35,6 +35,9 @@ const UNDER_WAY_MAX: usize = 128;
 /// How far ahead of a sequential reader the cache is filled, at most.
 const READ_AHEAD_MAX: u64 = 8 << 20;
 
+/// A cache that has outgrown its limit makes room for this fraction of that.
+const SHED_DIVISOR: usize = 8;
+
 const SMALL_BYTES: u64 = COPY_BYTES as u64;
 
 pub(crate) struct Fetches {
@@ -287,7 +290,7 @@ impl Fetches {
         Ok(())
     }
 
-    /// Empties a cache that has outgrown `limit`, except for what a reader that is not idle will want next.
+    /// Trims a cache that has outgrown `limit`, but keeps what a reader that is not idle will want next.
     ///
     /// A truncation or a hole takes many fetches to count the stripes that it frees. So while the cache `awaits` a write,
     /// what those have brought is kept, or the readers' data would push it out again and again.
@@ -310,7 +313,10 @@ impl Fetches {
         };
         if cache.bytes() > limit + allowance {
             let ahead = stripes_of(self.streak.end..self.streak.end.saturating_add(reach_of(&self.streak)));
-            cache.shed(ahead, awaits == Awaits::Write);
+            cache.forget_runs(cache.bytes() - limit + limit / SHED_DIVISOR, &ahead);
+            if is_idle || cache.bytes() > limit {
+                cache.shed(ahead, awaits == Awaits::Write);
+            }
             // A fetch of an older version would now fill gaps that this client's own writes used to cover.
             self.under_way.retain(|fetch| fetch.at == cache.version);
         }

@@ -64,9 +64,13 @@ impl<S: StateMachine> Inode<S> {
                 }
                 continue;
             };
-            let reads = S::reads(&call.op, &self.cache.state);
+            let mut reads = S::reads(&call.op, &self.cache.state);
+            if let Some(keys) = reads.items.as_mut().filter(|_| self.usage.is_scanning(client)) {
+                keys.end = keys.start.0.first().map_or(keys.end.clone(), |&family| Key::family(family).end);
+            }
             match self.copy(cx, &reads, &call.properties.data) {
                 Some(covered) => {
+                    self.usage.end_scan(client);
                     self.visits.note(client, cx.now);
                     self.give(cx, asked, self.cache.metadata.clone(), covered);
                     call.hand_back(

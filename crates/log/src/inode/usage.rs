@@ -26,8 +26,16 @@ const TAIL_BYTES: u64 = 1 << 20;
 /// For this long after a home has given a lock up on its own advice, what that client had forwarded may still arrive.
 const STRAGGLERS_WITHIN: Duration = Duration::from_millis(5);
 
+/// A client that has asked so often about a directory, with no change in between, is going through it. The round trips that a
+/// copy would have saved it then outweigh a recall.
+const SCAN_READS_MIN: u8 = 16;
+/// The reads of no more clients than this are counted at once.
+const SCANNERS_MAX: usize = 8;
+
 #[derive(Default)]
 pub(super) struct Usage {
+    /// How often each client has read a directory since its last change, or since that client's last copy.
+    scans: Vec<(ClientId, u8)>,
     /// Every call, and every recall of the lock.
     calls: Lately,
     /// Every write, and every recall of the lock.
@@ -92,6 +100,8 @@ impl Usage {
         self.calls.note(Some(client), now, if self.is_wary { LOCK_MOVE_PAYS_AFTER } else { alone_after });
         if call.is_write() {
             self.note_write(client, &call.changes, now);
+        } else if inode.is_directory() && call.reader().is_some() {
+            self.note_read(client);
         }
         let enough = now + FREQUENT_WRITE_GAP * WRITES_AHEAD_MIN;
         if call.properties.is_worth_a_lock {
@@ -103,7 +113,28 @@ impl Usage {
         self.paced_until > enough && !self.calls.has_others_than(client, now)
     }
 
+    fn note_read(&mut self, client: ClientId) {
+        if let Some((_, reads)) = self.scans.iter_mut().find(|(other, _)| *other == client) {
+            *reads = reads.saturating_add(1);
+            return;
+        }
+        if self.scans.len() == SCANNERS_MAX {
+            self.scans.remove(0);
+        }
+        self.scans.push((client, 1));
+    }
+
+    /// Whether a client is going through the directory, and should get a copy even if that has lately changed (rule 9).
+    pub(super) fn is_scanning(&self, client: ClientId) -> bool {
+        self.scans.iter().any(|&(other, reads)| other == client && reads >= SCAN_READS_MIN)
+    }
+
+    pub(super) fn end_scan(&mut self, client: ClientId) {
+        self.scans.retain(|&(other, reads)| other != client || reads < SCAN_READS_MIN);
+    }
+
     fn note_write(&mut self, client: ClientId, parts: &[Part], now: Instant) {
+        self.scans.clear();
         self.writes.note(Some(client), now, LEASE_AFTER);
         if now >= self.prune_at {
             self.prune_at = now + LEASE_AFTER;
@@ -140,6 +171,7 @@ impl Usage {
     /// lease, and may soon do so again, as when a client that cannot reach this home keeps asking another.
     pub(super) fn note_handoff(&mut self, now: Instant) {
         self.handed_off_at = now;
+        self.scans.clear();
         self.calls.note(None, now, ALONE_AFTER.least());
         self.writes.note(None, now, LEASE_AFTER);
         self.parts.entry(Part::Stable).or_default().note(None, now, LEASE_AFTER);
@@ -147,7 +179,10 @@ impl Usage {
 
     /// Whether a lease on a part would probably be recalled at once, and so only delay a writer (rule 9).
     pub(super) fn is_changing(&self, part: &Part, reader: ClientId, now: Instant) -> bool {
-        let writes = if *part == Part::Whole { Some(&self.writes) } else { self.parts.get(part) };
+        let writes = match part {
+            Part::Whole => Some(&self.writes).filter(|_| !self.is_scanning(reader)),
+            _ => self.parts.get(part),
+        };
         writes.is_some_and(|writes| writes.has_others_than(reader, now))
     }
 

@@ -274,6 +274,11 @@ impl<S: StateMachine> Inode<S> {
         self.lock.is_undisturbed(cx) || self.leases.as_ref().is_some_and(|it| it.is_whole && lasts(it))
     }
 
+    /// Whether a lease on the whole inode may be trusted at this moment.
+    pub(super) fn has_standing_copy(&self, cx: &mut Context) -> bool {
+        self.leases.as_ref().is_some_and(|leases| leases.is_whole && leases.stand(cx))
+    }
+
     fn is_leased_whole(&self) -> bool {
         self.leases.as_ref().is_some_and(|leases| leases.is_whole)
     }

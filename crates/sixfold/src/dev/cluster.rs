@@ -266,6 +266,8 @@ impl Cluster {
     fn mount(&self, first: usize, clients: &[DevProcess]) -> Result<()> {
         let first_place = self.count("server") + first;
         let locking = self.locking().to_string();
+        let cache =
+            (crate::cache_size::usual_bytes(clients.len().max(self.count("client"))) >> 20).to_string();
         for client in clients.iter().filter(|client| !client.is_running() && !is_dead_mount(client.subject()))
         {
             fs::create_dir_all(client.subject())
@@ -273,7 +275,7 @@ impl Cluster {
         }
         node::start_all(clients, |index, command| {
             command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
-            command.args(["--machine", &format!("dev-{}", first + index)]);
+            command.args(["--cache", &cache, "--machine", &format!("dev-{}", first + index)]);
             command.args(self.metrics_flag(first_place + index));
             command.args(
                 MOUNT_SWITCHES.iter().filter(|it| self.dir.join(it).exists()).map(|it| format!("--{it}")),

@@ -2,6 +2,7 @@
 //! returns an error on any other.
 
 pub(crate) mod content;
+pub(crate) mod everyday;
 pub(crate) mod farm_floor;
 mod files;
 pub(crate) mod floor;
@@ -34,6 +35,11 @@ use crate::kind::Kind;
 pub(crate) trait Program: Send {
     /// Does one operation of a kind from the program's mix, and checks its answers.
     fn operate(&mut self, kind: Kind, random: &mut SmallRng) -> Result<Done>;
+
+    /// Whether the program goes on although the time is up, because some of its kinds have yet to be timed.
+    fn is_unfinished(&self) -> bool {
+        false
+    }
 
     /// Checks, once all is quiet, that what the program was told is saved really is there.
     fn audit(self: Box<Self>) -> Result<()> {

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use crate::harness::Plan;
 use crate::harness::pace::{Pace, Schedule};
+use crate::programs::everyday::{self, Day};
 use crate::programs::floor::{self, Floor};
 use crate::programs::frames::{self, Shelf};
 use crate::programs::log::Log;
@@ -61,6 +62,7 @@ pub(crate) fn plan(args: &Args, site: &Site) -> Result<Plan> {
         Workload::Peak => planner.peak(),
         Workload::Paths => planner.paths(pace),
         Workload::Smallfiles => planner.trees(0..clients),
+        Workload::Everyday => planner.desks(0..clients),
         Workload::Floor => planner.floor(pace)?,
         Workload::FarmFloor => planner.farm_floor()?,
     }
@@ -157,6 +159,13 @@ impl Planner<'_> {
         for view in self.site.views(clients) {
             let (client, tree) = (view.client, Tree::new(view, self.site.salt("tree")));
             self.plan.program(client, Pace::Closed.of(tree::MIX), move || Ok(tree));
+        }
+    }
+
+    fn desks(&mut self, clients: Range<u32>) {
+        let salt = self.site.salt("desk");
+        for view in self.site.views(clients) {
+            self.plan.program(view.client, Pace::Closed.of(everyday::MIX), move || Ok(Day::new(view, salt)));
         }
     }
 

@@ -9,6 +9,7 @@ mod catching_up;
 mod contended_names;
 mod disputes;
 mod errands;
+mod everyday;
 mod failover;
 mod hand_overs;
 mod hard_waits;

@@ -129,6 +129,11 @@ impl Usage {
         self.scans.iter().any(|&(other, reads)| other == client && reads >= SCAN_READS_MIN)
     }
 
+    /// Whether any client is. It cannot have its copy while changes are deferred.
+    pub(super) fn has_scanner(&self) -> bool {
+        self.scans.iter().any(|&(_, reads)| reads >= SCAN_READS_MIN)
+    }
+
     pub(super) fn end_scan(&mut self, client: ClientId) {
         self.scans.retain(|&(other, reads)| other != client || reads < SCAN_READS_MIN);
     }

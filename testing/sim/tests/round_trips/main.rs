@@ -123,7 +123,7 @@ fn looking_again_at_what_has_not_changed_sends_nothing() {
 }
 
 #[test]
-fn a_cache_shrinks_when_idle_and_keeps_its_small_files() {
+fn a_cache_outlasts_a_rest_and_keeps_its_small_files_when_it_must_shrink() {
     let mut world = Lockstep::new(Locking::Home);
     let (small, megabyte) = (world.file, 256 * STRIPE);
     world.file = world.create("large".into());
@@ -131,9 +131,13 @@ fn a_cache_shrinks_when_idle_and_keeps_its_small_files() {
     let read = async |client: Client, file| client.read(file, 0, STRIPE).await.unwrap();
     assert!(world.call(0, read).1.is_empty());
     world.pass(2 * UNTIL_CHECKPOINT);
-    assert!(world.call(0, read).1.concat().contains(&"fetch"));
-    world.file = small;
     assert!(world.call(0, read).1.is_empty());
+    let large = std::mem::replace(&mut world.file, small);
+    world.call(0, read);
+    world.call(0, async move |client: Client, _| client.limit_cache(8 * megabyte));
+    assert!(world.call(0, read).1.is_empty());
+    world.file = large;
+    assert!(world.call(0, read).1.concat().contains(&"fetch"));
 }
 
 #[test]

@@ -62,6 +62,10 @@ pub enum Error {
     TooManyRetries(InodeId),
     #[error("inode {0} does not list that name, so it can only be removed; run `sixfold fsck --repair`")]
     StaleName(InodeId),
+    #[error("it is sealed")]
+    Sealed,
+    #[error("a program has it locked, or open for writing")]
+    InUse,
 }
 
 /// What another operation has put in the way of this one. The client deals with these, and programs never see them.
@@ -152,6 +156,7 @@ impl Error {
                 | FileLockLost(_)
                 | NotPermitted
                 | StaleName(_)
+                | Error::Sealed
         )
     }
 }

@@ -25,12 +25,19 @@ pub struct Identity {
     pub privileges: Privileges,
 }
 
+impl Identity {
+    /// Whoever mends a tree, or removes a sealed one.
+    pub(crate) const PAST_SEALS: Self = Self { uid: 0, gid: 0, privileges: Privileges::PastSeals };
+}
+
 /// What is known of a caller's supplementary groups and capabilities. FUSE sends neither.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub enum Privileges {
     /// The caller has every capability, so its groups do not matter.
     #[default]
     All,
+    /// The same, and it may change the names in a [sealed](crate::ops::Seal) directory. No program has this.
+    PastSeals,
     /// Nobody has looked yet. A check that depends on them fails as undetermined.
     Unread,
     /// The caller has exactly these.

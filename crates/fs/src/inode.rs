@@ -13,7 +13,7 @@ use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, STRIPE, ServerI
 
 use crate::access_list::Lists;
 pub use crate::numbers::{Count, Numbering};
-use crate::ops::{DecodedLocks, Edit, Lulls, PageHolder, TurnId};
+use crate::ops::{DecodedLocks, Edit, Lulls, PageHolder, Seal, TurnId};
 use crate::pointer::PackedSum;
 
 /// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.
@@ -223,6 +223,8 @@ pub struct Attrs {
     pub is_leased: bool,
     /// How far the truncations have got that other mounts had to prepare for.
     pub turn: TurnId,
+    /// Whether it can still be changed.
+    pub seal: Seal,
 }
 
 impl Attrs {
@@ -246,6 +248,7 @@ impl Attrs {
             revision: 0,
             is_leased: false,
             turn: TurnId(0),
+            seal: Seal::None,
         }
     }
 

@@ -121,7 +121,9 @@ impl Check<'_> {
 
     /// Whether this directory lets the caller remove only the names of what the caller owns.
     pub(crate) fn is_restricted_by_sticky_bit(self) -> bool {
-        self.file.mode & STICKY != 0 && !self.is_owner() && self.caller.privileges != Privileges::All
+        self.file.mode & STICKY != 0
+            && !self.is_owner()
+            && !matches!(self.caller.privileges, Privileges::All | Privileges::PastSeals)
     }
 
     /// Checks a change of attributes, and gives the mode that the inode is to have after it.
@@ -273,7 +275,7 @@ impl Check<'_> {
     fn is_in_group(self, gid: u32) -> Option<bool> {
         match &self.caller.privileges {
             _ if gid == self.caller.gid => Some(true),
-            Privileges::All => Some(false),
+            Privileges::All | Privileges::PastSeals => Some(false),
             Privileges::Known(known) => Some(known.groups.contains(&gid)),
             Privileges::Unread | Privileges::Vouched(_) => None,
         }
@@ -283,7 +285,7 @@ impl Check<'_> {
     fn has(self, capability: Capability) -> Option<bool> {
         let maps = |ranges: &[Range<u32>], id| ranges.iter().any(|range| range.contains(&id));
         match &self.caller.privileges {
-            Privileges::All => Some(true),
+            Privileges::All | Privileges::PastSeals => Some(true),
             Privileges::Known(known) => Some(
                 known.capabilities & capability.bit() != 0
                     && known.namespace.as_ref().is_none_or(|namespace| {

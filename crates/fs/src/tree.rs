@@ -229,7 +229,14 @@ impl<'a> Walk<'a> {
     /// Makes a change, and returns `false` if what it rests on is no longer so.
     async fn try_once(&self, change: Transaction) -> Result<bool> {
         let plan = |_| std::future::ready(Ok(change.clone()));
-        match transaction::run(self.client, change.target.0, &[], plan).await {
+        match transaction::run(
+            &self.client.acting_as(crate::identity::Identity::PAST_SEALS),
+            change.target.0,
+            &[],
+            plan,
+        )
+        .await
+        {
             Err(Error::Conflict(Conflict::Outdated) | Error::NotFound | Error::StaleName(_)) => Ok(false),
             outcome => outcome.map(|()| true),
         }

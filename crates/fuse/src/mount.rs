@@ -36,6 +36,8 @@ pub(crate) struct Mount {
     pub(crate) fence: Arc<Fence>,
     pub(crate) squashes_root: bool,
     pub(crate) serves_hidden_calls: bool,
+    pub(crate) is_read_only: bool,
+    pub(crate) orders: crate::orders::Running,
     /// When every file lock was last seen to stand.
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,
     /// Present if calls wait through any outage.
@@ -67,7 +69,7 @@ impl Mount {
         kernel: Arc<dyn Kernel>,
         meter: Meter,
         will: LastWill,
-        Options { top, squashes_root, serves_hidden_calls, .. }: Options,
+        Options { top, squashes_root, serves_hidden_calls, read_only, .. }: Options,
     ) -> Arc<Self> {
         let client = client.fenced().with_pass(sixfold_fs::ops::Pass::Plain);
         let proc = ProcReaders::new(client.clone(), kernel.clone());
@@ -100,6 +102,8 @@ impl Mount {
             will,
             squashes_root,
             serves_hidden_calls,
+            is_read_only: read_only,
+            orders: Default::default(),
             locks_stood_at: Mutex::default(),
             hard: OnceLock::new(),
         })
@@ -130,6 +134,9 @@ impl Mount {
 
     /// The kernel hands back so many lookups of a node.
     pub(crate) fn forget(&self, node: INodeNo, lookups: u64) {
+        if crate::snapshots::is_frozen(node) {
+            return self.snapshots.forget(node, lookups);
+        }
         let mut table = self.nodes.lock();
         let Some(record) = table.forget(node, lookups) else { return };
         self.tree.forget(node);

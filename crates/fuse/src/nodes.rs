@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use fuser::INodeNo;
 use parking_lot::{Mutex, MutexGuard};
+use sixfold_fs::ops::Seal;
 use sixfold_fs::pointer::Stamp;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::{InodeId, WallTime};
@@ -51,6 +52,8 @@ pub(crate) struct NodeRecord {
     /// The link that lookups have found, and since when.
     link: Option<(Stamp, Instant)>,
 
+    /// The highest that any read has found.
+    pub(crate) seal: Seal,
     /// Absent while the node is idle.
     pub(crate) pages: Option<Arc<Pages>>,
     /// Absent until the first reply with attributes.
@@ -67,6 +70,7 @@ impl NodeRecord {
             naming,
             ctime: None,
             link: None,
+            seal: Seal::None,
             pages: None,
             copy: None,
         }

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use fuser::*;
 use sixfold_fs::NewInode;
 use sixfold_fs::inode::{FileLock, Kind};
+use sixfold_fs::ops::Seal;
 
 use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
@@ -21,6 +22,7 @@ use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::order::Lock;
 use crate::reply::{DirectRead, PageIn};
+use crate::sealed::Timed;
 use crate::snapshots::{is_folder, is_frozen, or_folder};
 use crate::{attrs, kernel};
 
@@ -47,9 +49,10 @@ impl Filesystem for Requests {
         kernel::negotiate(config)
     }
 
-    /// Only a wait for a file lock can be interrupted. Everything else ends in bounded time, unless the mount is hard.
+    /// Only a wait for a file lock, or an order, can be interrupted. Everything else ends in bounded time, unless the mount is hard.
     fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), Errno> {
         self.locks.interrupt(request);
+        self.mount.orders.interrupt(request);
         self.mount.hard.get().inspect(|hard| hard.note_signal(request));
         Ok(())
     }
@@ -69,13 +72,13 @@ impl Filesystem for Requests {
         if is_folder(dir, name) {
             return self.on_name("lookup", request, (dir, name), reply, |at| or_folder(self.mount.clone().lookup(at, caller)));
         }
+        if self.mount.seal_of(dir) != Seal::None {
+            return self.on_name("lookup", request, (dir, name), Timed(reply), |at| self.mount.clone().lookup_sealed(at, caller));
+        }
         self.on_name("lookup", request, (dir, name), reply, |at| self.mount.clone().lookup(at, caller));
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        if is_frozen(ino) {
-            return self.mount.snapshots.forget(ino, lookups);
-        }
         self.mount.forget(ino, lookups);
     }
 
@@ -142,6 +145,9 @@ impl Filesystem for Requests {
         if is_frozen(to_dir) || is_folder(to_dir, to_name) {
             return reply.error(Errno::EROFS);
         }
+        if self.mount.seal_of(to_dir) != Seal::None {
+            return reply.error(Errno::EPERM);
+        }
         self.on_name("rename", request, (dir, name), reply, |from| {
             self.mount.clone().rename(from, self.place(to_dir, to_name), flags, Requester::of(request))
         });
@@ -157,12 +163,19 @@ impl Filesystem for Requests {
             return self.on_inode("stat", request, ino, reply, |inode| ready(self.mount.keepers_reply(inode, ino)));
         }
         self.mount.tree.note_getattr(request.pid(), ino);
-        self.on_inode("stat", request, ino, reply, |inode| {
+        let stat = |inode| {
             let (mount, caller) = (self.mount.clone(), Requester::of(request));
             async move {
                 let attr = mount.clone().stat(inode, ino, caller, handle.is_some()).await?;
                 mount.squash_check(inode, attrs::kind(attr.kind), caller).await.map(|()| attr)
             }
+        };
+        if self.mount.seal_of(ino) == Seal::None {
+            return self.on_inode("stat", request, ino, reply, stat);
+        }
+        self.on_inode("stat", request, ino, Timed(reply), |inode| {
+            let (mount, stat, thread) = (self.mount.clone(), stat(inode), request.pid());
+            async move { mount.stat_sealed(inode, ino, stat.await?, thread).await }
         });
     }
 
@@ -336,6 +349,9 @@ impl Filesystem for Requests {
         {
             return if is_frozen(ino) { reply.ioctl(0, &[]) } else { self.on_question(request, ino, question, reply) };
         }
+        if command == crate::orders::ORDER {
+            return self.on_order(request, ino, argument, reply);
+        }
         if command == HAS_LOST_LOCK && self.locks.has_lost(self.mount.nodes.inode(ino), handle) {
             return reply.ioctl(0, &[]);
         }
@@ -357,6 +373,7 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         if is_frozen(ino) {
+            self.mount.snapshots.close(ino);
             return reply.ok();
         }
         self.mount.long_writes.forget(handle);
@@ -422,7 +439,7 @@ impl Filesystem for Requests {
         kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         if is_frozen(ino) {
-            return self.lock_frozen(request, kind, reply);
+            return self.lock_frozen(request, ino, kind, reply);
         }
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
         let (Requester { uid: user, thread, .. }, wait) = (Requester::of(request), wait.then(|| request.request_id()));
@@ -436,7 +453,7 @@ impl Filesystem for Requests {
         pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         if is_frozen(ino) {
-            return self.lock_frozen(request, kind, reply);
+            return self.lock_frozen(request, ino, kind, reply);
         }
         let (owner, wait) = (self.locks.owner(owner, true), wait.then(|| request.request_id()));
         let Requester { uid: user, thread, .. } = Requester::of(request);

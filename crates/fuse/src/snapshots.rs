@@ -2,7 +2,7 @@
 //!
 //! Nothing in a snapshot changes, so its nodes need none of the mount's means of keeping the kernel right: no references,
 //! notices or page leases. They have a table and numbers of their own. Any request about one that is not served here is
-//! refused with `EROFS`.
+//! refused. The files of [sealed](crate::sealed) trees have such nodes too, with no era.
 
 use std::ffi::OsStr;
 use std::future::ready;
@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use sixfold_fs::access_list::Access;
 use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_fs::item::{DirEntry, NAME_BYTES_MAX, Name};
-use sixfold_fs::ops::{GetXattr, ListXattrs, Listed, ReadLink};
+use sixfold_fs::ops::{GetXattr, ListXattrs, Listed, Operation, ReadLink, Seek};
 use sixfold_fs::snapshots::{Reader, catalog};
-use sixfold_fs::{Client, Error, Rights};
+use sixfold_fs::{Client, Error, Open, Rights};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::{InodeId, WallTime};
@@ -30,14 +30,15 @@ use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::ops::{USER, dots, encode_list, list_named, measure, rights_to_open, supported};
+use crate::ops::{Position, USER, dots, encode_list, list_named, measure, rights_to_open, supported};
 use crate::reply::Reply;
+use crate::sealed::{FOR_GOOD, Timed};
 
 const FOLDER_NAME: &str = ".snapshots";
 /// The node of `.snapshots`. Those of the snapshots' files lie above it, far beyond any alias.
 const FOLDER: INodeNo = INodeNo(0b11 << 62);
 
-/// Whether a node is `.snapshots`, or is in it.
+/// Whether a node is `.snapshots`, is in it, or is a sealed file's.
 pub(crate) fn is_frozen(node: INodeNo) -> bool {
     node.0 >= FOLDER.0
 }
@@ -50,11 +51,13 @@ pub(crate) fn is_folder(dir: INodeNo, name: &OsStr) -> bool {
 pub(crate) struct Snapshots {
     reader: Reader,
     nodes: Mutex<HashMap<INodeNo, Node>>,
+    /// Each keeps a sealed file for a program, if its tree is removed.
+    opens: Mutex<HashMap<INodeNo, Vec<Open>>>,
 }
 
 #[derive(Clone)]
 struct Node {
-    era: Era,
+    era: Option<Era>,
     inode: InodeId,
     access: Access,
     lookups: u64,
@@ -62,7 +65,7 @@ struct Node {
 
 impl Snapshots {
     pub(crate) fn new(client: &Client) -> Self {
-        Self { reader: Reader::new(client), nodes: Mutex::default() }
+        Self { reader: Reader::new(client), nodes: Mutex::default(), opens: Mutex::default() }
     }
 
     pub(crate) fn forget(&self, number: INodeNo, lookups: u64) {
@@ -76,14 +79,36 @@ impl Snapshots {
     }
 
     async fn enter(&self, era: Era, inode: InodeId) -> Result<FileAttr> {
-        let access = self.reader.access(era, inode).await?;
-        let (nodes, mut number) = (&mut *self.nodes.lock(), number_of(era, inode));
+        Ok(self.enter_with(Some(era), inode, self.reader.access(era, inode).await?))
+    }
+
+    /// Counts a lookup, and gives its reply.
+    pub(crate) fn enter_with(&self, era: Option<Era>, inode: InodeId, access: Access) -> FileAttr {
+        let (nodes, mut number) = (&mut *self.nodes.lock(), number_of(era.unwrap_or(Era(u32::MAX)), inode));
         while nodes.get(&number).is_some_and(|other| (other.era, other.inode) != (era, inode)) {
             number = INodeNo(number.0.wrapping_add(2) | FOLDER.0);
         }
         let node = nodes.entry(number).or_insert(Node { era, inode, access, lookups: 0 });
         node.lookups += 1;
-        Ok(file_attr(InodeId(number.0), &node.access.attrs))
+        file_attr(InodeId(number.0), &node.access.attrs)
+    }
+
+    /// The error for a change.
+    pub(crate) fn refusal(&self, number: INodeNo) -> Errno {
+        if self.sealed_file(number).is_some() { Errno::EPERM } else { Errno::EROFS }
+    }
+
+    pub(crate) fn sealed_file(&self, number: INodeNo) -> Option<InodeId> {
+        self.nodes.lock().get(&number).filter(|node| node.era.is_none()).map(|node| node.inode)
+    }
+
+    pub(crate) fn close(&self, number: INodeNo) {
+        let mut opens = self.opens.lock();
+        let last = opens.get_mut(&number).and_then(Vec::pop);
+        if opens.get(&number).is_some_and(Vec::is_empty) {
+            opens.remove(&number);
+        }
+        drop((opens, last));
     }
 
     fn node(&self, number: INodeNo) -> Result<Node> {
@@ -121,8 +146,16 @@ impl Mount {
             return top.map_err(|it| if it.errno() == Errno::ESTALE { Error::NotFound.into() } else { it });
         }
         let Node { era, inode, .. } = self.allowed(dir, caller, Rights::EXECUTE).await?;
+        let era = era.ok_or(Error::NotDirectory)?;
         let entry = self.snapshots.reader.entry(era, inode, name).await?.ok_or(Error::NotFound)?;
         self.snapshots.enter(era, entry.inode).await
+    }
+
+    async fn apply_frozen<O: Operation>(&self, era: Option<Era>, inode: InodeId, op: O) -> Result<O::Output> {
+        Ok(match era {
+            Some(era) => self.snapshots.reader.apply(era, inode, op).await?,
+            None => self.client.apply(inode, op).await?,
+        })
     }
 
     /// The kernel has checked the caller's rights, but knows nothing of squashing.
@@ -138,10 +171,9 @@ impl Mount {
         if number == FOLDER {
             return name.map_or(Ok(Bytes::new()), |_| Err(Errno::ENODATA.into()));
         }
-        let (Node { era, inode, access, .. }, reader) =
-            (self.snapshots.node(number)?, &self.snapshots.reader);
+        let Node { era, inode, access, .. } = self.snapshots.node(number)?;
         let Some(name) = name else {
-            return Ok(self.shown_xattrs(&reader.apply(era, inode, ListXattrs).await?, caller).await);
+            return Ok(self.shown_xattrs(&self.apply_frozen(era, inode, ListXattrs).await?, caller).await);
         };
         if let Some(kind) = list_named(&name) {
             return Ok(encode_list(access.list(kind).ok_or(Errno::ENODATA)?));
@@ -151,7 +183,7 @@ impl Mount {
             return Err(Errno::ENODATA.into());
         }
         self.allowed(number, caller, Rights::READ).await?;
-        Ok(reader.apply(era, inode, GetXattr(name)).await?)
+        self.apply_frozen(era, inode, GetXattr(name)).await
     }
 
     async fn list_frozen(self: Arc<Self>, dir: INodeNo, after: u64) -> Result<Vec<Listed>> {
@@ -172,6 +204,7 @@ impl Mount {
             return Ok(lines);
         }
         let Node { era, inode, access, .. } = self.snapshots.node(dir)?;
+        let era = era.ok_or(Error::NotDirectory)?;
         let above = if inode == self.nodes.top { FOLDER } else { number_of(era, access.attrs.parent) };
         let mut lines = dots(InodeId(dir.0), InodeId(above.0), after);
         for Listed { position, name, entry } in self.snapshots.reader.list(era, inode, after).await? {
@@ -191,6 +224,9 @@ impl Dispatcher {
     pub(crate) fn getattr_frozen(&self, number: INodeNo, reply: ReplyAttr) {
         match self.mount.snapshots.node(number) {
             _ if number == FOLDER => reply.succeed(folder_attr()),
+            Ok(Node { era: None, inode, access, .. }) => {
+                Timed(reply).succeed((file_attr(inode, &access.attrs), FOR_GOOD))
+            }
             Ok(node) => reply.succeed(file_attr(InodeId(number.0), &node.access.attrs)),
             Err(failure) => reply.fail(failure.errno()),
         }
@@ -199,7 +235,7 @@ impl Dispatcher {
     pub(crate) fn readlink_frozen(&self, request: &Request, number: INodeNo, reply: ReplyData) {
         self.serve_frozen("readlink", request, reply, async move |mount| {
             let Node { era, inode, .. } = mount.snapshots.node(number)?;
-            Ok(mount.snapshots.reader.apply(era, inode, ReadLink).await?)
+            mount.apply_frozen(era, inode, ReadLink).await
         });
     }
 
@@ -222,10 +258,13 @@ impl Dispatcher {
         let (caller, rights) = (Requester::of(request), rights_to_open(flags));
         self.serve_frozen("open", request, reply, async move |mount| {
             if rights != Rights::READ && rights != Rights::EXECUTE {
-                return Err(Errno::EROFS.into());
+                return Err(mount.snapshots.refusal(number).into());
             }
             if number != FOLDER {
                 mount.allowed(number, caller, rights).await?;
+            }
+            if let Some(open) = mount.snapshots.sealed_file(number).map(|inode| mount.client.open(inode)) {
+                mount.snapshots.opens.lock().entry(number).or_default().push(open);
             }
             Ok((FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH))
         });
@@ -241,6 +280,9 @@ impl Dispatcher {
     ) {
         self.serve_frozen("read", request, reply, async move |mount| -> Result<Bytes> {
             let Node { era, inode, .. } = mount.snapshots.node(number)?;
+            let Some(era) = era else {
+                return mount.fetch(Position { inode, node: number, offset }, length).await;
+            };
             Ok(mount.snapshots.reader.read(era, inode, offset..offset.saturating_add(length.into())).await?)
         });
     }
@@ -255,7 +297,11 @@ impl Dispatcher {
     ) {
         self.serve_frozen("lseek", request, reply, async move |mount| {
             let Node { era, inode, .. } = mount.snapshots.node(number)?;
-            Ok(mount.snapshots.reader.seek(era, inode, from, whence == Whence::Data).await?)
+            let wants_data = whence == Whence::Data;
+            Ok(match era {
+                Some(era) => mount.snapshots.reader.seek(era, inode, from, wants_data).await?,
+                None => mount.client.seek(inode, Seek { from, wants_data, unsaved: 0..0 }).await?,
+            })
         });
     }
 
@@ -264,8 +310,9 @@ impl Dispatcher {
     }
 
     /// Nobody can have an exclusive lock, so a shared one needs no record.
-    pub(crate) fn lock_frozen(&self, request: &Request, kind: LockType, reply: ReplyEmpty) {
-        let outcome = if kind == LockType::Write { Err(Errno::EROFS.into()) } else { Ok(()) };
+    pub(crate) fn lock_frozen(&self, request: &Request, number: INodeNo, kind: LockType, reply: ReplyEmpty) {
+        let outcome =
+            if kind == LockType::Write { Err(self.mount.snapshots.refusal(number).into()) } else { Ok(()) };
         self.serve_frozen("flock", request, reply, |_| ready(outcome));
     }
 
@@ -282,9 +329,9 @@ impl Dispatcher {
         self.connection.spawn(task.map(move |result| match result {
             Ok(value) => reply.succeed(value),
             Err(failure) => {
-                failure
-                    .cluster_error()
-                    .inspect(|cause| tracing::error!("{call} in a snapshot failed: {cause}"));
+                failure.cluster_error().inspect(|cause| {
+                    tracing::error!("{call} in a snapshot or a sealed tree failed: {cause}")
+                });
                 reply.fail(failure.errno());
             }
         }));

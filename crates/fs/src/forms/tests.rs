@@ -35,6 +35,7 @@ fn attrs(kind: Kind) -> Attrs {
         was_executable: false,
         is_leased: false,
         turn: crate::ops::TurnId(0),
+        seal: crate::ops::Seal::None,
         revision: 0,
         kind,
         mode: 1,

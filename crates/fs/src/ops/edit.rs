@@ -182,6 +182,7 @@ impl Rules for SetName {
 
     fn check_permission(&self, inode: &View) -> Step<()> {
         if self.from != self.to {
+            inode.check_unsealed()?;
             inode.permission()?.access(unless_planted!(
                 Rights::WRITE | Rights::EXECUTE,
                 "trust-a-search-made-before-the-change",
@@ -286,6 +287,10 @@ impl Rules for Link {
             Attrs { links: LINKS_MAX.., .. } => Err(Error::TooManyLinks.into()),
             _ => Ok(()),
         }
+    }
+
+    fn check_permission(&self, inode: &View) -> Step<()> {
+        inode.check_unsealed()
     }
 
     fn make(&self, inode: &mut View) {

@@ -201,6 +201,7 @@ impl Request {
         if self.op.begins_change() {
             object.check_admitted(self.is_early)?;
         }
+        super::seal::check_op(object.state(), &self.op)?;
         // A change that waits here keeps its mount from serving pages, which a cut may need. So the refusal comes first.
         let next_phase = check_pass(object, &self.op, self.pass)?;
         wait_for_pages(object, &self.op, &mut self.held_up_at, self.may_pause)?;
@@ -256,7 +257,7 @@ impl Request {
 impl Op {
     /// Whether a program changes a file or a name by this, or gets the means to. The other writes finish what was begun, as
     /// a write-back does, or keep no data.
-    fn begins_change(&self) -> bool {
+    pub(super) fn begins_change(&self) -> bool {
         matches!(
             self,
             Self::Write(_)
@@ -268,6 +269,7 @@ impl Op {
                 | Self::SetAttrs(_)
                 | Self::SetXattr(_)
                 | Self::SetList(_)
+                | Self::SetSeal(_)
                 | Self::Vote(_)
         )
     }

@@ -139,6 +139,11 @@ impl NodeCopy {
         self.attrs.generation
     }
 
+    /// For a directory whose attributes and place can no longer change.
+    pub(crate) fn stop_following(&mut self) -> Option<Reference> {
+        self.reference.take()
+    }
+
     /// The size that the kernel should have.
     pub(super) fn goal(&self) -> u64 {
         self.attrs.size

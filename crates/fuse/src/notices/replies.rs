@@ -310,6 +310,9 @@ impl Mount {
 
     /// Takes what a read has found. A directory or a special file is followed for as long as the kernel has it.
     fn enter_copy(&self, node: INodeNo, attrs: &Attrs, began: Instant, has_only_permissions: bool) {
+        if attrs.seal != sixfold_fs::ops::Seal::None {
+            self.nodes.with(node, |record| record.seal = record.seal.max(attrs.seal));
+        }
         self.nodes.with(node, |record| match &mut record.copy {
             Some(copy) if has_only_permissions => copy.learn_permissions(attrs, began),
             Some(copy) => copy.learn(attrs, began),

@@ -44,7 +44,9 @@ impl Mount {
             return Err(Errno::EACCES.into());
         }
         let list = self.present_list(inode, node, kind, thread).await?;
-        self.kernel.void_replies(node);
+        if list.is_some() || !self.is_fixed_directory(node) {
+            self.kernel.void_replies(node);
+        }
         Ok(encode(list.ok_or(Errno::ENODATA)?))
     }
 

@@ -32,7 +32,7 @@ impl Mount {
             let mut checked =
                 if is_exempt { Ok(()) } else { self.check_open(inode, flags, caller).await.map(drop) };
             // A new reference catches up by itself, which is soon enough for root, whom no owner refuses.
-            if checked.is_ok() && caller.uid != 0 && !is_exempt {
+            if checked.is_ok() && caller.uid != 0 && !is_exempt && !self.is_fixed_directory(node) {
                 checked = self.catch_up_size(inode, node).await;
             }
             match checked {
@@ -47,7 +47,7 @@ impl Mount {
             }
             self.tree.open_directory(node, caller.thread)?;
             let following = self.follow_open(inode, node, flags);
-            return Ok((self.handles.open(inode, caller.thread, following), FopenFlags::empty()));
+            return Ok((self.handles.open(inode, caller.thread, following), self.listing_flags(node)));
         }
         // The refresher only writes pages back, and a flush might wait for the call that is waiting for it. The keeper only asks.
         if self.kernel.is_own_thread(caller.thread) || self.kernel.is_keeper(caller.thread) {

@@ -28,6 +28,7 @@ mod mount_options;
 mod packages;
 mod posix;
 mod restores;
+mod seals;
 mod seeing;
 mod shutting_out;
 mod snapshots;

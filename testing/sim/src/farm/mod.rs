@@ -39,6 +39,7 @@ mod repairs;
 mod restores;
 mod reverts;
 mod rollbacks;
+mod seals;
 mod slowest_call;
 mod snapshots;
 mod split_sets;

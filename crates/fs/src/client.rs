@@ -28,6 +28,7 @@ pub use self::names::{NewInode, Opened};
 pub use self::references::{Notice, Reference};
 pub use self::rename::Rename;
 pub use self::turns::{ASKS_FOR_CUTS, ASKS_FOR_HOLDS};
+use crate::behind::Behind;
 use crate::bookmarks::Bookmarks;
 use crate::closes::Closes;
 use crate::file_locks::FileLocks;
@@ -58,6 +59,8 @@ pub struct Client {
     rests_on: Vec<SetId>,
     debts: Debts,
     wants_receipts: bool,
+    /// The calls save writes that were answered early, and so do not wait for those.
+    is_saving: bool,
     far_votes: Option<Arc<FarVotes>>,
     /// The errand whose steps the calls are.
     errand: Option<Arc<Errand>>,
@@ -69,6 +72,7 @@ pub struct Client {
 struct Shared {
     numbers: InodeNumbers,
     file_locks: FileLocks,
+    behind: Behind,
     listings: Listings,
     sequences: Sequences,
     bookmarks: Bookmarks,
@@ -93,6 +97,7 @@ impl Client {
             rests_on,
             debts: Debts::new(),
             wants_receipts: false,
+            is_saving: false,
             far_votes: None,
             errand: None,
             shared,
@@ -111,6 +116,7 @@ impl Client {
             rests_on: self.rests_on.clone(),
             debts: self.debts.clone(),
             wants_receipts: self.wants_receipts,
+            is_saving: self.is_saving,
             far_votes: self.far_votes.clone(),
             errand: self.errand.clone(),
             shared: self.shared.clone(),
@@ -203,7 +209,8 @@ impl Client {
     /// Runs one operation on one inode. Servers and tools use this, and programs want the file system's calls.
     pub async fn apply<O: Operation>(&self, inode: InodeId, op: O) -> Result<O::Output> {
         let request = self.request(op);
-        let at_once = if O::PROPERTIES.is_write { None } else { self.leader.read_at_once(inode, &request) };
+        let must_wait = O::PROPERTIES.is_write || self.is_behind_writes(inode, &request.op);
+        let at_once = if must_wait { None } else { self.leader.read_at_once(inode, &request) };
         match at_once {
             Some(output) => output,
             // Boxed, so that a task is no larger than its usual path needs. A task is copied whole when it starts.
@@ -295,6 +302,9 @@ impl Client {
 
     /// A request is validated here too, because a server would end the session of a client that forwarded a bad one.
     pub(crate) async fn send_once(&self, inode: InodeId, mut request: Request) -> Result<Output> {
+        if !self.is_saving && self.is_behind_writes(inode, &request.op) {
+            Box::pin(self.end_writes(inode)).await;
+        }
         for &set in self.rests_on.iter().filter(|set| **set != inode.set()) {
             request.dependencies.insert(set, self.positions(set));
         }
@@ -345,6 +355,15 @@ impl Client {
 
     pub(crate) fn file_locks(&self) -> &FileLocks {
         &self.shared.file_locks
+    }
+
+    pub(crate) fn behind(&self) -> &Behind {
+        &self.shared.behind
+    }
+
+    /// A clone for the task that saves a file's writes.
+    pub(crate) fn saving(&self) -> Self {
+        Self { is_saving: true, ..self.acting_as(Identity::default()) }
     }
 
     pub(crate) fn listings(&self) -> &Listings {

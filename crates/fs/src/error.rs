@@ -66,6 +66,8 @@ pub enum Error {
     Sealed,
     #[error("a program has it locked, or open for writing")]
     InUse,
+    #[error("writes to inode {0} that were answered early have been lost, or may have been")]
+    WritesLost(InodeId),
 }
 
 /// What another operation has put in the way of this one. The client deals with these, and programs never see them.

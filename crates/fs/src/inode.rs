@@ -13,7 +13,7 @@ use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, STRIPE, ServerI
 
 use crate::access_list::Lists;
 pub use crate::numbers::{Count, Numbering};
-use crate::ops::{DecodedLocks, Edit, Lulls, PageHolder, Seal, TurnId};
+use crate::ops::{DecodedLocks, Edit, Lulls, PageHolder, Scribe, Seal, TurnId};
 use crate::pointer::PackedSum;
 
 /// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.
@@ -40,6 +40,8 @@ pub struct InodeState {
     pub page_holder: Option<PageHolder>,
     /// Who has last extended the file, unless another client has changed its contents since.
     pub extender: Option<Extender>,
+    /// Who has last changed the contents, if the file [`writes_behind`](Attrs::writes_behind).
+    pub scribe: Scribe,
     /// Only a set's counter of inode numbers has this.
     pub numbering: Option<Box<Numbering>>,
     /// Sums up the items that list the inode's names.
@@ -225,6 +227,8 @@ pub struct Attrs {
     pub turn: TurnId,
     /// Whether it can still be changed.
     pub seal: Seal,
+    /// Writes may be answered before they are saved. What is made in a directory inherits this.
+    pub writes_behind: bool,
 }
 
 impl Attrs {
@@ -249,6 +253,7 @@ impl Attrs {
             is_leased: false,
             turn: TurnId(0),
             seal: Seal::None,
+            writes_behind: false,
         }
     }
 

@@ -9,7 +9,7 @@ use sixfold_protocol::reference::Flags;
 use crate::identity::{Identity, Permissions};
 use crate::inode::Kind;
 use crate::item::Name;
-use crate::ops::{Seal, SetSeal};
+use crate::ops::{Seal, SetSeal, SetWriteBehind};
 use crate::permission::Check;
 use crate::{Client, Error, LogError, Result, Rights};
 
@@ -120,6 +120,16 @@ impl Subtree<'_> {
         Ok(client.rmdir_expecting(above, name, Some(self.top)).await?)
     }
 
+    /// Sets whether writes may be answered [before they are saved](crate::behind). The top may be a file.
+    pub async fn set_write_behind(&self, is_on: bool) -> std::result::Result<(), Stopped> {
+        self.client.apply(self.top, SetWriteBehind(is_on)).await?;
+        let set = async |member: Member| match self.client.apply(member.inode, SetWriteBehind(is_on)).await {
+            Err(Error::Sealed | Error::Gone(_)) => Ok(()),
+            outcome => outcome,
+        };
+        if self.top.is_directory() { self.walk(set).await.map(drop) } else { Ok(()) }
+    }
+
     /// Does `work` on every name beneath the top, and on a directory's before that is listed. Gives the directories in that order.
     async fn walk<F: Future<Output = Result<()>>>(
         &self,
@@ -131,6 +141,8 @@ impl Subtree<'_> {
             let mut after = 0;
             loop {
                 let page = self.check_wanted().map(|()| self.client.list_mending(dir, after))?.await;
+                let page =
+                    page.or_else(|error| if error == Error::NotFound { Ok(Vec::new()) } else { Err(error) });
                 let page = page.map_err(|cause| Stopped { path: above.clone(), cause })?;
                 let Some(last) = page.last() else { break };
                 after = last.position;

@@ -61,6 +61,7 @@ fn errno(error: &Error) -> Errno {
         Error::Invalid => Errno::EINVAL,
         Error::NotPermitted | Error::Sealed => Errno::EPERM,
         Error::InUse => Errno::EBUSY,
+        Error::WritesLost(_) => Errno::EIO,
         Error::Denied | Error::Undetermined(_) => Errno::EACCES,
         Error::TooManyLinks => Errno::EMLINK,
         Error::FileTooLarge => Errno::EFBIG,

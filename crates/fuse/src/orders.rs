@@ -24,6 +24,7 @@ use crate::reply::Reply;
 /// The order and its answer are each a text in one buffer, which a zero ends.
 const BUFFER_BYTES: usize = 8192;
 pub(crate) const ORDER: u32 = libc::_IOWR::<[u8; BUFFER_BYTES]>(b'6' as u32, 120) as u32;
+const SEALED: &str = "sealed";
 
 /// What to do with the directory that is given.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,6 +33,10 @@ pub enum Order {
     Seal,
     /// Remove the sealed tree that has this name in it.
     Remove(OsString),
+    /// Turn write-behind on or off for it and all that is beneath it. It may be a file.
+    WriteBehind(bool),
+    /// Say what its policy is, and whether it is sealed.
+    Show,
 }
 
 impl Order {
@@ -40,6 +45,8 @@ impl Order {
         let text = match self {
             Self::Seal => b"S".into(),
             Self::Remove(name) => [b"R", name.as_bytes()].concat(),
+            Self::WriteBehind(is_on) => if *is_on { b"W1" } else { b"W0" }.into(),
+            Self::Show => b"?".into(),
         };
         loop {
             let mut buffer = [0; BUFFER_BYTES];
@@ -61,6 +68,8 @@ impl Order {
     fn parse(buffer: &[u8]) -> Option<Self> {
         match text_of(buffer).split_first()? {
             (b'S', b"") => Some(Self::Seal),
+            (b'W', [digit @ (b'0' | b'1')]) => Some(Self::WriteBehind(*digit == b'1')),
+            (b'?', b"") => Some(Self::Show),
             (b'R', name) => Some(Self::Remove(OsStr::from_bytes(name).into())),
             _ => None,
         }
@@ -103,6 +112,9 @@ impl Reply for Answer {
 impl Dispatcher {
     pub(crate) fn on_order(&self, request: &Request, node: INodeNo, argument: &[u8], reply: ReplyIoctl) {
         let Some(order) = Order::parse(argument) else { return reply.error(Errno::EINVAL) };
+        if order == Order::Show && self.mount.snapshots.sealed_file(node).is_some() {
+            return Answer(reply).succeed(Ok(SEALED.into()));
+        }
         let (id, caller) = (request.request_id(), Requester::of(request));
         self.on_inode("order", request, node, Answer(reply), |inode| {
             self.mount.orders.0.lock().insert(id);
@@ -119,7 +131,7 @@ impl Mount {
         id: RequestId,
         caller: Requester,
     ) -> Result<std::result::Result<String, String>> {
-        let outcome = match self.is_read_only {
+        let outcome = match self.is_read_only && order != Order::Show {
             true => Ok(Err("the mount is read-only".into())),
             false => self.carry_out(order, inode, id, caller).await,
         };
@@ -144,6 +156,14 @@ impl Mount {
                 // The kernel reports a close only after it has returned.
                 self.kernel.drain().await;
                 Subtree { client, top: inode, goes_on }.seal().await?;
+            }
+            Order::WriteBehind(is_on) => {
+                Subtree { client, top: inode, goes_on }.set_write_behind(is_on).await?
+            }
+            Order::Show => {
+                let attrs = client.permissions(inode).await?;
+                let policy = if attrs.writes_behind { "write-behind on" } else { "write-behind off" };
+                return Ok(Ok(if attrs.seal == Seal::None { policy } else { SEALED }.into()));
             }
             Order::Remove(name) => {
                 let (top, attrs) = client.lookup(inode, bytes(&name)).await?;

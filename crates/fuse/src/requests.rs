@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use bytes::Bytes;
 use fuser::*;
 use sixfold_fs::NewInode;
+use sixfold_fs::behind::Writer;
 use sixfold_fs::inode::{FileLock, Kind};
 use sixfold_fs::ops::Seal;
 
@@ -316,13 +317,16 @@ impl Filesystem for Requests {
         });
     }
 
-    /// Every write is committed before it is answered, and the kernel has written its pages back by now.
+    /// The kernel has written its pages back by now.
     fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         if is_frozen(ino) {
             return reply.ok();
         }
         let mount = self.mount.clone();
-        self.on_inode("fsync", request, ino, reply, |_| async move { mount.await_stores(ino).await });
+        self.on_inode("fsync", request, ino, reply, |inode| async move {
+            let written = mount.client.save_writes(inode).await;
+            mount.await_stores(ino).await.and(written.map_err(Into::into))
+        });
     }
 
     fn syncfs(&self, request: &Request, ino: INodeNo, reply: ReplyEmpty) {
@@ -380,6 +384,7 @@ impl Filesystem for Requests {
         self.mount.spliced_copies.forget(handle);
         let (locks, mount) = (self.locks.clone(), self.mount.clone());
         self.on_inode("close", request, ino, reply, |inode| async move {
+            mount.client.close_writer(inode, Writer(handle.0)).await;
             let released = locks.release(inode, handle).await;
             mount.outlast_stores(ino).await;
             mount.exits.forget(handle);

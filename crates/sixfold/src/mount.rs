@@ -212,8 +212,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     }
     say(format_args!("Mounted at {at}."));
 
-    // After a signal, the mount does not wait for open files to be closed. A write is committed before it
-    // returns, so only mappings have anything left to save.
+    // After a signal, the mount does not wait for open files to be closed. Only mappings, and files that are
+    // written behind, have anything left to save.
     let setting = connection.client().cache_limit();
     let end = loop {
         match ended.recv_timeout(cache_size::FIT_EVERY) {

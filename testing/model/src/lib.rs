@@ -16,6 +16,7 @@
 //! - [`notices`]: a kernel has each change of an open file before anybody is shown that change, or else asks.
 //! - [`rounds`]: it gets no size that is lost, and no read that passes a write goes behind what it has shown.
 //! - [`holds`]: no append starts from a false end, whoever truncates meanwhile.
+//! - [`behind`]: writes that are answered early are seen by others, land in order, and are never lost unreported.
 //! - [`snapshots`]: a snapshot is one instant, never changes, and has no half of a rename.
 //!
 //! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch
@@ -23,6 +24,7 @@
 
 pub mod admission;
 pub mod audit;
+pub mod behind;
 pub mod entries;
 pub mod forward;
 pub mod holds;

@@ -344,3 +344,23 @@ fn every_rule_of_audits_is_needed() {
         breaks(Audit { flaw: Some(flaw), has_mount: true, ..REVERTS }, audit::OLD_NAME_IS_HIDDEN);
     }
 }
+
+#[test]
+fn write_behind_keeps_its_promises_and_every_rule_for_that_is_needed() {
+    use sixfold_model::behind::Flaw::*;
+    use sixfold_model::behind::{
+        Behind, CLOSE_SAVES_ALL, KEEPS_LATER_WRITES, LEAVES_A_PREFIX, READS_SEE_ALL,
+    };
+    holds(Behind { writes: 5, flaw: None });
+    for (flaw, promise) in [
+        (AnswersUnlocked, READS_SEE_ALL),
+        (ReleasesUnsaved, READS_SEE_ALL),
+        (IgnoresCount, LEAVES_A_PREFIX),
+        (IgnoresRival, KEEPS_LATER_WRITES),
+        (WritesOnAfterLoss, LEAVES_A_PREFIX),
+        (ClosesAtOnce, CLOSE_SAVES_ALL),
+        (ForgetsLoss, CLOSE_SAVES_ALL),
+    ] {
+        breaks(Behind { writes: 3, flaw: Some(flaw) }, promise);
+    }
+}

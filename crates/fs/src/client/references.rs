@@ -121,6 +121,7 @@ impl Client {
             let news = match news {
                 News::Changed { concerns, value, seq } => {
                     let value = InodeState::load(inode, &value).attrs().map(Attrs::shown);
+                    let value = value.map(|it| Attrs { size: it.size.max(client.unsaved_end(inode)), ..it });
                     News::Changed { concerns, value, seq }
                 }
                 News::Announced(flag) => News::Announced(flag),

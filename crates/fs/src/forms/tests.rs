@@ -36,6 +36,7 @@ fn attrs(kind: Kind) -> Attrs {
         is_leased: false,
         turn: crate::ops::TurnId(0),
         seal: crate::ops::Seal::None,
+        writes_behind: false,
         revision: 0,
         kind,
         mode: 1,
@@ -88,6 +89,7 @@ fn states() -> Vec<u8> {
     let state = |life| InodeState {
         page_holder: None,
         extender: None,
+        scribe: Default::default(),
         lulls: None,
         life,
         abort_watermark: 1,

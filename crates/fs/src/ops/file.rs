@@ -476,6 +476,9 @@ fn store_contents(inode: &mut View, attrs: Attrs, size: u64) -> Attrs {
     let (stripes, mtime) = (attrs.stripes.min(stripes_of(0..size).end), inode.wall());
     let revision = attrs.revision.wrapping_add(attrs.may_be_running().into());
     let client = inode.caller();
+    if attrs.writes_behind {
+        inode.state_mut().scribe.note(client);
+    }
     let own = inode.state().extender.filter(|it| it.client == client);
     inode.state_mut().extender = if size > attrs.size { Some(Extender { client }) } else { own };
     inode.store_attrs(Attrs { size, stripes, mtime, revision, ..attrs })

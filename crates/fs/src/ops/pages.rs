@@ -66,13 +66,14 @@ impl FileLock {
 impl Op {
     /// Whether another client's cached stores must be saved before the operation runs. A new mtime counts, because a
     /// later write-back would move it.
-    fn meets_pages(&self) -> bool {
+    pub(super) fn meets_pages(&self) -> bool {
         match self {
             Self::Read(_)
             | Self::ReadPages(_)
             | Self::Seek(_)
             | Self::Write(_)
             | Self::AppendToEdge(_)
+            | Self::SaveWrites(_)
             | Self::WriteBack(_) => true,
             Self::Allocate(_) | Self::EmptyInTurn(_) | Self::TakePageLease(_) => true,
             Self::SetAttrs(set) => set.size.is_some() || set.mtime.is_some(),

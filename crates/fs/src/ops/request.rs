@@ -270,6 +270,8 @@ impl Op {
                 | Self::SetXattr(_)
                 | Self::SetList(_)
                 | Self::SetSeal(_)
+                | Self::SetWriteBehind(_)
+                | Self::SaveWrites(_)
                 | Self::Vote(_)
         )
     }

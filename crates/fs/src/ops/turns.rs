@@ -68,7 +68,7 @@ impl Op {
     }
 
     pub(super) fn writes_data(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::AppendToEdge(_) | Self::Allocate(_))
+        matches!(self, Self::Write(_) | Self::AppendToEdge(_) | Self::SaveWrites(_) | Self::Allocate(_))
     }
 
     fn new_size(&self) -> Option<u64> {

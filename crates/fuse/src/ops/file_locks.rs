@@ -238,6 +238,7 @@ impl FileLocks {
         if self.mount.handles.opening(handle).access == Some(libc::O_RDWR) {
             self.mount.exits.note_close(handle, node, process);
         }
+        let written = self.client.save_writes_of(inode, sixfold_fs::behind::Writer(handle.0)).await;
         // A release names no thread, so any close counts that may be the last of a locked open file.
         let owners = self.local.lock().owners_through(inode, handle).into_iter().chain([process]);
         let holders =
@@ -259,7 +260,7 @@ impl FileLocks {
             }
             None => self.free_all(inode, owners).await?,
         }
-        self.mount.await_stores(node).await.and(saved)
+        self.mount.await_stores(node).await.and(saved).and(written.map_err(Into::into))
     }
 
     /// Closes an open file or directory, and frees the locks that were taken through it.
@@ -598,6 +599,8 @@ impl FileLocks {
     }
 
     async fn free(&self, inode: InodeId, owner: FileLockOwner, bytes: Range<u64>) -> Result<Unlocked> {
+        // Nothing says which files the lock guards. Their writers are told of any loss.
+        _ = self.client.save_all_writes().await;
         let result = self.client.free_file_lock(inode, owner, bytes).await;
         self.return_share_if_unused(inode, owner);
         Ok(result?)

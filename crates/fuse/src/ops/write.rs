@@ -1,10 +1,11 @@
-//! Writes, copies and allocations. Every change is committed before it is answered.
+//! Writes, copies and allocations. Every change is committed before it is answered, unless it is [written behind](sixfold_fs::behind).
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{Errno, FallocateFlags, FileHandle};
+use sixfold_fs::behind::Writer;
 use sixfold_fs::ops::{Allocate, Pass};
 use sixfold_fs::{Client, Conflict, Error, LogError, Write};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
@@ -16,6 +17,9 @@ use crate::caller::Requester;
 use crate::failure::Result;
 use crate::mount::Mount;
 use crate::notices::Extender;
+
+/// A write with any of these is saved before it is answered, under any policy.
+const STRICT_FLAGS: i32 = libc::O_SYNC | libc::O_DSYNC | libc::O_DIRECT | libc::O_APPEND;
 
 impl Mount {
     /// Commits a piece, and returns how many of its bytes are written.
@@ -56,7 +60,16 @@ impl Mount {
                 let change = self.begin_write(to.node, offset, length).await.map_err(|dead| dead.errno())?;
                 let write = Write { offset, data: data.clone(), drop_set_id };
                 let manner = (call.needs_edge(call.committed + length), pass);
-                let mut committed = self.commit_write(manner, to.inode, write, caller).await;
+                let early = offset.filter(|_| piece.flags.0 & STRICT_FLAGS == 0);
+                let mut committed =
+                    match self.client.write_behind(to.inode, Writer(piece.handle.0), early, &data).await {
+                        Ok(false) => self.commit_write(manner, to.inode, write, caller).await,
+                        Ok(true) => {
+                            self.meter.note(|usage| usage.written_bytes += length);
+                            Ok(call.committed..call.committed + length)
+                        }
+                        Err(lost) => Err(lost),
+                    };
                 drop(change);
                 if let Err(Error::Conflict(Conflict::Turn(met))) = committed {
                     let waited = Box::pin(self.outwait_cuts(to.node, met)).await.map(|next| pass = next);
@@ -117,6 +130,7 @@ impl Mount {
         caller: Requester,
     ) -> Result<u32> {
         let _locked = self.count_locked_call(to.node);
+        self.client.save_writes_of(to.inode, Writer(handle.0)).await?;
         // The caller goes on with another copy, so this one must not stop inside a stripe for lack of room.
         let room = IO_BYTES_MAX as u64;
         let length = if asked > room { room - to.offset % STRIPE as u64 } else { asked };

@@ -66,7 +66,8 @@ impl Mount {
     /// The kernel starts its write-backs for a `syncfs`, but does not wait for them.
     pub(crate) async fn save_all_stores(self: Arc<Self>) -> Result<()> {
         let mapped = self.page_cache.mapped.lock().clone();
-        self.save_each(mapped).await
+        let written = self.client.save_all_writes().await;
+        self.save_each(mapped).await.and(written.map_err(Into::into))
     }
 
     /// Must come before a thread frees a lock on the `locked` node. Nothing says which files that lock guards, so this
@@ -97,6 +98,7 @@ impl Mount {
 
     /// The same, and also for the `locked` node itself. The next holder must find the stores even if this machine dies.
     pub(crate) async fn save_before_unlock(&self, locked: INodeNo, thread: u32) -> Result<()> {
+        _ = self.client.save_all_writes().await;
         let others = match self.save_guarded_stores(locked, thread).await {
             Some(saved) => saved,
             // Any of them may be the thread's. But it must not fail for good because another program has lost its stores.
@@ -124,6 +126,7 @@ impl Mount {
 
     /// Saves every store and ends every mapping, so that no other machine waits for a mount that is stopping.
     pub(crate) async fn give_up_pages(self: Arc<Self>) {
+        _ = self.client.save_all_writes().await;
         let mapped = self.page_cache.mapped.lock().clone();
         let give_up = async |pages: Arc<Pages>| {
             // A loss has been logged. The sweep finds the stores that a flush cannot.

@@ -327,8 +327,11 @@ impl Lock {
         (0..SET_SIZE).filter(is_member).count() >= WRITE_QUORUM
     }
 
-    pub(super) fn fix_cutoff<S: StateMachine>(&mut self, cx: &mut Context, queue: &Queue<S>) {
-        self.term.iter_mut().for_each(|term| term.handoff.fix_cutoff(cx, term.grants.is_recalled(), queue));
+    /// A term that [`is_kept`](super::keeping) runs every call.
+    pub(super) fn fix_cutoff<S: StateMachine>(&mut self, cx: &mut Context, queue: &Queue<S>, is_kept: bool) {
+        if let Some(term) = &mut self.term {
+            term.handoff.fix_cutoff(cx, term.grants.is_recalled() && !is_kept, queue);
+        }
     }
 
     /// The term runs only the calls whose serials are below this.
@@ -343,12 +346,14 @@ impl Lock {
         queue: &Queue<S>,
         has_deferred: bool,
         has_more: bool,
+        is_kept: bool,
     ) -> Option<Ending> {
         let Term { grants, phase, handoff, .. } = self.term.as_deref_mut()?;
         if matches!(phase, Phase::Serving) && grants.is_recalled() {
             let may_write = grants.answering(cx).count() >= WRITE_QUORUM;
             let has_work = has_more || may_write && has_deferred || handoff.owes_any(queue, may_write);
-            if handoff.has_served_too_long(cx, self.inode) || !has_work {
+            let stays = unless_planted!(is_kept && may_write, "behind-release-what-is-unsaved", false);
+            if !stays && (handoff.has_served_too_long(cx, self.inode) || !has_work) {
                 cx.stats.handoffs += 1;
                 return Some(Ending::Release);
             }

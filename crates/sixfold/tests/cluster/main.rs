@@ -35,3 +35,4 @@ mod snapshots;
 mod sound_sets;
 mod support;
 mod tree;
+mod write_behind;

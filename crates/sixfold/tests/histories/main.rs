@@ -72,6 +72,19 @@ fn so_is_every_history_of_mapped_stores_copies_and_asynchronous_calls() {
     assert!(!tallies.contains(&0), "a kind of call was never made");
 }
 
+/// With `eager`, even a file's second write returns early. A mount that has lost its lock keeps no such promise, so none is paused for long.
+#[test]
+fn so_is_every_history_under_write_behind() {
+    let cluster = Cluster::up(&format!("--sets 1 --locking eager --mounts {MOUNTS}"));
+    support::sixfold("policy --write-behind on {}", &[&cluster.path(0, "")]).succeeded();
+    let subject = Subject::Cluster(cluster.dir.clone());
+    run_rounds("behind", 15, 10, |seed| {
+        let round = if seed % 2 == 0 { Round::draw(seed, false) } else { Round::draw_for_bytes(seed) };
+        let verdicts = trial::run(&subject, &round, |_| ());
+        (round, verdicts)
+    });
+}
+
 /// The model demands that inode numbers are not used again, which holds for tmpfs and not for ext4.
 #[test]
 fn the_model_accepts_what_tmpfs_does() {

@@ -46,6 +46,7 @@ mod split_sets;
 mod streams;
 mod turns;
 mod unsound_fifth;
+mod write_behind;
 
 use std::time::Duration;
 

@@ -1,0 +1,47 @@
+//! Keeping the lock for changes that the state machine has answered, and has yet to submit.
+//!
+//! Every other client's call needs the lock. So nobody misses such a change, unless the lock is lost.
+
+use futures::channel::oneshot;
+
+use super::Inode;
+use crate::company::Company;
+use crate::context::Context;
+use crate::{Growth, Locking, StateMachine};
+
+/// The sender is dropped once the lock is wanted back, or is lost.
+pub(super) struct Keeper(Option<oneshot::Sender<()>>);
+
+impl<S: StateMachine> Inode<S> {
+    /// The state, if a change could be committed at once, and no other client could see the inode or needs a notice before that.
+    pub(crate) fn private_state(&mut self, cx: &Context) -> Option<&S> {
+        let company = Company { visits: self.visits, audiences: self.lock.grants()?.audiences() };
+        let is_private = cx.config.locking != Locking::PerOp
+            && self.keeper.as_ref().is_none_or(|keeper| keeper.0.is_some())
+            && cx.sessions.clock_checked_through(cx.now) >= cx.now
+            && self.lock.is_undisturbed(cx)
+            && company.of(cx.config.id).is_none();
+        let may_commit = self.lock.write_quorum(cx, self.pipeline.committed()).is_some()
+            && !cx.sessions.is_unadmitted(self.id.set())
+            && cx.sessions.lack_of_room(self.id.set(), Growth::Stream).is_none();
+        (is_private && may_commit).then_some(&self.cache.state)
+    }
+
+    /// Keeps the lock until it is [let go](Self::let_lock_go), unless some call is unanswered. The channel closes when it should be.
+    pub(crate) fn keep_lock(&mut self) -> Option<oneshot::Receiver<()>> {
+        (self.queue.is_empty() && self.pipeline.is_empty() && self.forwards.is_empty()).then_some(())?;
+        let (alarm, alarmed) = oneshot::channel();
+        self.keeper = Some(Keeper(Some(alarm)));
+        Some(alarmed)
+    }
+
+    pub(crate) fn let_lock_go(&mut self) {
+        self.keeper = None;
+    }
+
+    pub(super) fn alarm_keeper(&mut self) {
+        if let Some(keeper) = &mut self.keeper {
+            keeper.0.take_if(|_| self.lock.is_recalled() || !self.lock.is_serving());
+        }
+    }
+}

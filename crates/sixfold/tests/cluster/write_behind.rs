@@ -1,0 +1,206 @@
+//! `sixfold policy`, and writes that return before they are saved.
+
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::thread;
+
+use rustix::process::Signal;
+
+use crate::support::{Cluster, Node, eventually, noise, sixfold};
+
+const CALL: usize = 3000;
+
+fn cluster() -> Cluster {
+    let cluster = Cluster::up("--sets 1");
+    sixfold("policy --write-behind on {}", &[&cluster.path(0, "")]).succeeded();
+    cluster
+}
+
+fn signal_servers(cluster: &Cluster, signal: Signal) {
+    (0..6).for_each(|server| cluster.signal(Node::Server(server), signal));
+}
+
+/// A new file with so many writes behind it that its mount has taken the lock, and the bytes that it has.
+fn warm_file(path: &Path, flags: i32) -> (File, Vec<u8>) {
+    let mut file =
+        File::options().read(true).write(true).create_new(true).custom_flags(flags).open(path).unwrap();
+    let data = noise(1, 200 * CALL);
+    data.chunks(CALL).for_each(|chunk| file.write_all(chunk).unwrap());
+    (file, data)
+}
+
+/// Whether a write returns while no server runs.
+fn returns_early(cluster: &Cluster, mut file: &File) -> bool {
+    file.sync_all().unwrap();
+    (0..6).for_each(|server| cluster.pause(Node::Server(server)));
+    thread::scope(|scope| {
+        let write = scope.spawn(move || file.write_all(b"early").unwrap());
+        thread::sleep(sixfold_protocol::timing::HOSTED_LEASE.least() / 2);
+        let has_returned = write.is_finished();
+        signal_servers(cluster, Signal::CONT);
+        has_returned
+    })
+}
+
+#[test]
+fn the_policy_is_off_by_default_and_is_set_inherited_and_shown() {
+    let cluster = Cluster::up("--sets 1");
+    let shown = |path| {
+        sixfold("policy {}", &[&cluster.path(1, path)]).succeeded().trim().ends_with("write-behind on")
+    };
+    fs::create_dir_all(cluster.path(0, "renders/old")).unwrap();
+    fs::write(cluster.path(0, "renders/old/frame"), "").unwrap();
+    assert!(!shown("renders"));
+    sixfold("policy {} --write-behind on", &[&cluster.path(0, "renders")]).succeeded();
+    fs::create_dir(cluster.path(1, "renders/old/new")).unwrap();
+    fs::write(cluster.path(1, "renders/old/new/frame"), "").unwrap();
+    let paths = ["", "renders", "renders/old/frame", "renders/old/new/frame"];
+    assert_eq!(paths.map(shown), [false, true, true, true]);
+    sixfold("policy {} --write-behind off", &[&cluster.path(0, "renders/old")]).succeeded();
+    assert_eq!(paths.map(shown), [false, true, false, false]);
+}
+
+#[test]
+fn only_plain_writes_to_a_file_of_ones_own_return_early() {
+    let cluster = cluster();
+    for (name, flags) in
+        [("plain", 0), ("sync", libc::O_SYNC), ("data", libc::O_DSYNC), ("log", libc::O_APPEND)]
+    {
+        assert_eq!(
+            returns_early(&cluster, &warm_file(&cluster.path(0, name), flags).0),
+            flags == 0,
+            "{name}"
+        );
+    }
+    let mut shared = warm_file(&cluster.path(0, "shared"), 0).0;
+    let _reader = File::open(cluster.path(1, "shared")).unwrap();
+    thread::sleep(sixfold_protocol::timing::COVER_USED_FOR);
+    (0..2000).for_each(|_| shared.write_all(b"more").unwrap());
+    assert!(!returns_early(&cluster, &shared));
+}
+
+#[test]
+fn every_way_of_looking_on_either_machine_sees_each_write_that_has_returned() {
+    let cluster = cluster();
+    for (index, mount) in (0..6).flat_map(|way| [(way, 0), (way, 1)]) {
+        let name = format!("{index}-{mount}");
+        let (path, (file, data)) = (cluster.path(mount, &name), warm_file(&cluster.path(0, &name), 0));
+        let seen = match index {
+            0 => fs::read(&path).unwrap(),
+            1 => data[..fs::metadata(&path).unwrap().size() as usize].into(),
+            2 => data[..File::open(&path).unwrap().seek(SeekFrom::End(0)).unwrap() as usize].into(),
+            // SAFETY: nothing changes the file meanwhile.
+            3 => unsafe { memmap2::Mmap::map(&File::open(&path).unwrap()).unwrap().to_vec() },
+            4 => {
+                let (copy, source) = (cluster.dir.join("copy"), File::open(&path).unwrap());
+                let target = File::create(&copy).unwrap();
+                while rustix::fs::sendfile(&target, &source, None, 1 << 20).unwrap() > 0 {}
+                fs::read(copy).unwrap()
+            }
+            _ => {
+                File::options().append(true).open(&path).unwrap().write_all(b"end").unwrap();
+                fs::read(&path).unwrap().strip_suffix(b"end").unwrap().into()
+            }
+        };
+        assert!(seen == data, "way {index} on mount {mount} saw {} bytes", seen.len());
+        drop(file);
+    }
+}
+
+#[test]
+fn a_killed_mount_leaves_a_prefix_and_all_that_was_synced_renamed_or_unlocked() {
+    let cluster = cluster();
+    let lock = || File::create(cluster.path(0, "lock")).unwrap();
+    for way in ["nothing", "fsync", "close", "rename", "unlock"] {
+        let guard = lock();
+        guard.lock().unwrap();
+        let (file, data) = warm_file(&cluster.path(0, way), 0);
+        let name = if way == "rename" { "published" } else { way };
+        match way {
+            "fsync" => file.sync_data().unwrap(),
+            "close" => drop(file.try_clone().unwrap()),
+            "rename" => fs::rename(cluster.path(0, way), cluster.path(0, name)).unwrap(),
+            "unlock" => guard.unlock().unwrap(),
+            _ => {}
+        }
+        cluster.kill([Node::Client(0)]);
+        drop((file, guard));
+        let found = fs::read(cluster.path(1, name)).unwrap();
+        assert!(
+            found == data || way == "nothing" && data.starts_with(&found) && found.len().is_multiple_of(CALL),
+            "{way}"
+        );
+        cluster.dev("start --mount 0").succeeded();
+        fs::remove_file(cluster.path(1, "lock")).unwrap();
+    }
+}
+
+#[test]
+fn a_paused_mount_reports_what_it_has_lost_and_overwrites_nothing() {
+    let cluster = cluster();
+    // The pause must come before the timer, and a busy machine can miss that.
+    let has_lost = (0..10).any(|round| {
+        let name = format!("frame-{round}");
+        let (mut file, mut data) = warm_file(&cluster.path(0, &name), 0);
+        file.sync_all().and_then(|()| file.write_all(b"early")).unwrap();
+        cluster.pause(Node::Client(0));
+        let rival = File::options().write(true).open(cluster.path(1, &name)).unwrap();
+        let was_saved = rival.metadata().unwrap().size() > data.len() as u64;
+        rival.write_all_at(b"R", data.len() as u64).unwrap();
+        cluster.signal(Node::Client(0), Signal::CONT);
+        if !was_saved {
+            let renamed = || fs::rename(cluster.path(0, &name), cluster.path(0, "published"));
+            for outcome in [file.sync_all(), file.write_all(b"more"), renamed(), file.sync_all()] {
+                assert_eq!(outcome.unwrap_err().raw_os_error(), Some(libc::EIO));
+            }
+            data.push(b'R');
+            assert_eq!(file.seek(SeekFrom::End(0)).unwrap(), data.len() as u64);
+            // SAFETY: the descriptor is given up here.
+            assert_eq!(unsafe { libc::close(std::os::fd::IntoRawFd::into_raw_fd(file)) }, -1);
+            (0..2).for_each(|mount| assert!(fs::read(cluster.path(mount, &name)).unwrap() == data));
+            eventually("the file can be published", || renamed().is_ok());
+        }
+        !was_saved
+    });
+    assert!(has_lost);
+}
+
+/// One machine makes bursts of random writes, with a change or a look of another kind after each.
+#[test]
+fn a_file_that_is_written_in_bursts_matches_a_model_while_a_server_dies() {
+    let (cluster, mut rng) = (cluster(), fastrand::Rng::with_seed(1));
+    for round in 0..12 {
+        let name = round.to_string();
+        let (file, mut model) = warm_file(&cluster.path(0, &name), 0);
+        for burst in 0..40 {
+            for _ in 0..rng.usize(..100) {
+                let data = noise(rng.u64(..), 1 + rng.usize(..1 << rng.clone().u32(4..17)));
+                let offset = if rng.bool() { model.len() } else { rng.usize(..model.len() + 9000) };
+                file.write_all_at(&data, offset as u64).unwrap();
+                model.resize(model.len().max(offset + data.len()), 0);
+                model[offset..][..data.len()].copy_from_slice(&data);
+            }
+            if (round, burst) == (6, 20) {
+                cluster.kill([Node::Server(2)]);
+            }
+            let start = rng.usize(..=model.len());
+            let mut part = vec![0; (model.len() - start).min(50_000)];
+            match rng.u8(..4) {
+                0 => assert_eq!(file.metadata().unwrap().size(), model.len() as u64),
+                1 => {
+                    file.set_len(start as u64).unwrap();
+                    model.truncate(start);
+                }
+                2 => {
+                    file.read_exact_at(&mut part, start as u64).unwrap();
+                    assert!(model[start..].starts_with(&part), "round {round}, burst {burst}");
+                }
+                _ => {}
+            }
+        }
+        assert!(fs::read(cluster.path(1, &name)).unwrap() == model, "round {round}");
+        file.sync_all().unwrap();
+    }
+}

@@ -15,8 +15,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, InodeId};
 
-use crate::inode::{InodeState, Kind};
-use crate::ops::{Op, Phase, SPANS_MAX, SaveWrites};
+use crate::inode::InodeState;
+use crate::ops::{Op, Phase, SPANS_MAX, SaveWrites, Seal};
 use crate::{Client, Conflict, Error, HardWait, LogError, Result};
 
 /// A write is sent off within this time.
@@ -175,8 +175,8 @@ impl Client {
 
     /// The count for a run's first piece, if nothing in this state would keep a write from being saved as it is.
     fn count_if_allowed(&self, state: &InodeState) -> Option<u64> {
-        let attrs = state.attrs().filter(|attrs| attrs.writes_behind && attrs.kind == Kind::File)?;
-        let is_plain = attrs.mode & SET_ID_BITS == 0 && attrs.seal == crate::ops::Seal::None;
+        let attrs = state.attrs()?;
+        let is_plain = attrs.mode & SET_ID_BITS == 0 && attrs.seal == Seal::None;
         let is_quiet = attrs.turn.phase() == Phase::Quiet && state.page_holder.is_none();
         state.scribe.count_for(self.id()).filter(|_| is_plain && is_quiet)
     }

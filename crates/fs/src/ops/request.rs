@@ -308,7 +308,11 @@ impl StateMachine for InodeState {
         self.attrs().is_some_and(|attrs| attrs.links == 0)
     }
 
-    /// The stable part is the type, mode, owner, group and access lists of a live inode.
+    fn may_answer_early(&self) -> bool {
+        self.attrs().is_some_and(|attrs| attrs.writes_behind && attrs.kind == Kind::File)
+    }
+
+    /// The stable part is the type, mode, owner, group, access lists, seal and policy of a live inode.
     ///
     /// An intent takes effect when its transaction commits, which happens on another inode. A file's set-id bits are
     /// dropped by writes, which do not recall the stable part.

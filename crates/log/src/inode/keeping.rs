@@ -3,8 +3,10 @@
 //! Every other client's call needs the lock. So nobody misses such a change, unless the lock is lost.
 
 use futures::channel::oneshot;
+use sixfold_protocol::ClientId;
 
 use super::Inode;
+use super::grants::Grants;
 use crate::company::Company;
 use crate::context::Context;
 use crate::{Growth, Locking, StateMachine};
@@ -15,16 +17,22 @@ pub(super) struct Keeper(Option<oneshot::Sender<()>>);
 impl<S: StateMachine> Inode<S> {
     /// The state, if a change could be committed at once, and no other client could see the inode or needs a notice before that.
     pub(crate) fn private_state(&mut self, cx: &Context) -> Option<&S> {
-        let company = Company { visits: self.visits, audiences: self.lock.grants()?.audiences() };
-        let is_private = cx.config.locking != Locking::PerOp
+        let is_private = self.is_private_to(cx.config.id)
+            && cx.config.locking != Locking::PerOp
             && self.keeper.as_ref().is_none_or(|keeper| keeper.0.is_some())
             && cx.sessions.clock_checked_through(cx.now) >= cx.now
-            && self.lock.is_undisturbed(cx)
-            && company.of(cx.config.id).is_none();
+            && self.lock.is_undisturbed(cx);
         let may_commit = self.lock.write_quorum(cx, self.pipeline.committed()).is_some()
             && !cx.sessions.is_unadmitted(self.id.set())
             && cx.sessions.lack_of_room(self.id.set(), Growth::Stream).is_none();
         (is_private && may_commit).then_some(&self.cache.state)
+    }
+
+    /// Whether a client would answer its writes early under the lock, as far as the state and the inode's other holders go.
+    pub(super) fn is_private_to(&self, client: ClientId) -> bool {
+        let company = |grants: &Grants| Company { visits: self.visits, audiences: grants.audiences() };
+        self.cache.state.may_answer_early()
+            && self.lock.grants().is_some_and(|it| company(it).of(client).is_none())
     }
 
     /// Keeps the lock until it is [let go](Self::let_lock_go), unless some call is unanswered. The channel closes when it should be.

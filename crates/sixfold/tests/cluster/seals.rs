@@ -136,7 +136,7 @@ fn a_tree_that_cannot_be_sealed_is_left_as_it_was() {
     sixfold("seal --remove {}", &[&top]).failed_with(&["not sealed"]);
 
     let program = cluster.path(1, "sixfold");
-    fs::copy(crate::support::PROGRAM, &program).unwrap();
+    Ran::new(Command::new("cp").arg(crate::support::PROGRAM).arg(&program)).succeeded();
     let as_stranger =
         |words: &[&str]| Ran::new(Command::new(&program).args(words).arg(&top).uid(4242).gid(4242));
     as_stranger(&["seal"]).failed_with(&["owner"]);

@@ -128,7 +128,7 @@ fn what_is_sealed_never_changes_and_stopped_work_can_be_begun_again() {
             async move { look(&client, top, &kernel).await }
         }));
         farm.pass(SECOND / 2);
-        farm.insist(async move |client| {
+        farm.insist(move |client| async move {
             Subtree { client: &client, top, goes_on: &|| true }.seal().await.is_ok()
         });
         farm.pass(SECOND / 2);
@@ -143,7 +143,7 @@ fn what_is_sealed_never_changes_and_stopped_work_can_be_begun_again() {
             client.rename(ROOT, "top".into(), ROOT, "old".into(), Rename::Replace).await
         };
         farm.attempt(mount, rename)?;
-        farm.insist(async move |client| {
+        farm.insist(move |client| async move {
             _ = Subtree { client: &client, top, goes_on: &|| true }.remove(ROOT, "old".into()).await;
             client.entry(ROOT, &"old".into()).await == Ok(None)
         });

@@ -37,7 +37,8 @@ impl<S: StateMachine> Inode<S> {
 
     /// Keeps the lock until it is [let go](Self::let_lock_go), unless some call is unanswered. The channel closes when it should be.
     pub(crate) fn keep_lock(&mut self) -> Option<oneshot::Receiver<()>> {
-        (self.queue.is_empty() && self.pipeline.is_empty() && self.forwards.is_empty()).then_some(())?;
+        (self.queue.is_empty() && self.pipeline.calls().next().is_none() && self.forwards.is_empty())
+            .then_some(())?;
         let (alarm, alarmed) = oneshot::channel();
         self.keeper = Some(Keeper(Some(alarm)));
         Some(alarmed)

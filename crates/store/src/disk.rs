@@ -1,6 +1,7 @@
 //! What a store needs from a disk: a few flat files, and one ordered index.
 
 mod bay;
+mod conversion;
 mod edit_log;
 mod folder;
 mod folder_bay;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use sixfold_protocol::message::Space;
 
 pub use self::bay::{AWAY, Bay, Bays, DriveId, Found, Label};
+pub use self::conversion::convert_to_drive;
 pub use self::folder::FolderDisk;
 pub use self::folder_bay::FolderBay;
 use crate::error::Result;
@@ -62,7 +64,9 @@ impl fmt::Display for FileName {
 pub enum Cache {
     /// For what clients read, since many may want the same.
     Use,
-    /// For checks of what the disk really has.
+    /// The same for rebuilding and moving, which leave most of a drive's time to clients.
+    Spare,
+    /// For checks of what the disk really has. Those leave it to them too.
     Bypass,
 }
 
@@ -100,6 +104,14 @@ pub trait Disk: Send + Sync + 'static {
     /// One row of the index, which must not be open. Unlike opening it, this leaves all its files as they are.
     fn peek_row(&self, key: &[u8]) -> Result<Option<Bytes>> {
         self.open_index()?.get(key)
+    }
+    /// Makes an empty index beside the first, if the disk can have two.
+    fn open_new_index(&self) -> Result<Option<Box<dyn Index>>> {
+        Ok(None)
+    }
+    /// Puts that in the first one's place in one step. Both must be closed. The first is kept until the next time.
+    fn take_new_index(&self) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
     /// Moves all files and the closed index out of the way in one step, beside any that were set aside before.
     fn set_aside(&self) -> io::Result<()>;

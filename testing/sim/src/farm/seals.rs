@@ -147,6 +147,7 @@ fn what_is_sealed_never_changes_and_stopped_work_can_be_begun_again() {
             _ = Subtree { client: &client, top, goes_on: &|| true }.remove(ROOT, "old".into()).await;
             client.entry(ROOT, &"old".into()).await == Ok(None)
         });
+        farm.pass(40 * SECOND);
         let admin = farm.admin();
         let problems = farm.attempt(admin, async |client| tree::check(&client, &|_| {}).await)?.problems;
         if problems.is_empty() { Ok(()) } else { Err(format!("{problems:?}")) }

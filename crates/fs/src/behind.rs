@@ -13,6 +13,7 @@ use futures::future::{Either, join_all, select};
 use futures::stream::{self, FuturesOrdered};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use sixfold_protocol::quota::Measure;
 use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, InodeId};
 
 use crate::inode::InodeState;
@@ -156,7 +157,11 @@ impl Client {
         let fits = |offset: &u64| {
             (1..=IO_BYTES_MAX).contains(&data.len()) && *offset <= FILE_BYTES_MAX - data.len() as u64
         };
-        let count = || self.look_if_private(inode, |state| self.count_if_allowed(state));
+        let count = || {
+            let look = |state: &InodeState| Some((self.count_if_allowed(state)?, state.attrs()?.project));
+            let (count, project) = self.look_if_private(inode, look)?;
+            (!self.is_overdrawn(inode.set(), project, Measure::Bytes)).then_some(count)
+        };
         let early = offset.filter(fits).and_then(|offset| Some((offset, count()?)));
         let early = early.filter(|_| self.are_file_locks_sure());
         let state = &mut *self.behind().0.lock();

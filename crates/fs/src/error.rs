@@ -68,6 +68,10 @@ pub enum Error {
     InUse,
     #[error("writes to inode {0} that were answered early have been lost, or may have been")]
     WritesLost(InodeId),
+    #[error("the tree has reached its quota")]
+    QuotaExceeded,
+    #[error("the two are under different quotas")]
+    OtherProject,
 }
 
 /// What another operation has put in the way of this one. The client deals with these, and programs never see them.

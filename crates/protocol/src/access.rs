@@ -62,7 +62,9 @@ impl Query {
             {
                 Role::Client
             }
-            Self::Health | Self::Report(_) | Self::Frozen(..) | Self::ReadFrozen(..) => Role::ReadOnly,
+            Self::Health | Self::Report(_) | Self::Frozen(..) | Self::ReadFrozen(..) | Self::Uses(None) => {
+                Role::ReadOnly
+            }
             Self::Greet(_)
             | Self::Testimony
             | Self::Ledger(_)
@@ -72,6 +74,7 @@ impl Query {
             | Self::CopyMany(_)
             | Self::Owed(_)
             | Self::Kept(..)
+            | Self::Uses(Some(_))
             | Self::Probe(_)
             | Self::Surrender(_) => Role::Server(ServerId(0)),
             Self::AntiEntropy

@@ -61,7 +61,7 @@ fn copy(old: &Storage, new: &dyn Index, mut mark: Mark, lost: &BTreeSet<u16>) ->
     mark.carried_inodes.retain(|inode| is_kept(*inode));
     mark.carried_holes.retain(|(inode, _)| is_kept(*inode));
     mark.lost_buckets.extend(lost);
-    mark.counts = Default::default();
+    (mark.counts, mark.uses) = Default::default();
     mark.young_tombstones.clone().into_iter().try_for_each(|row| count_in(&mut mark, row))?;
 
     let (mut batch, mut bytes, mut live_bytes) = (Batch::new(), 0, BTreeMap::<u64, u64>::new());

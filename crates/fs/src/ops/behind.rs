@@ -70,7 +70,7 @@ impl Operation for SaveWrites {
         if !(inode.file()?.writes_behind && unless_planted!(is_next, "behind-save-in-any-order", true)) {
             return refuse(Conflict::Outdated);
         }
-        // Nothing may fail or wait once the first write has been made.
+        // Nothing may fail or wait once the first write has been made. A quota stops the answers, and loses none that were given.
         inode.check_room(Growth::Data)?;
         let spans = || self.spans.iter().map(|(offset, data)| *offset..offset + data.len() as u64);
         let ends = inode.need(spans().flat_map(ragged_ends));
@@ -78,7 +78,7 @@ impl Operation for SaveWrites {
         counts.into_iter().fold(ends, Step::and)?;
         for (offset, data) in &self.spans {
             Write { offset: Some(*offset), data: data.clone(), drop_set_id: false }
-                .apply_within(inode, Growth::Data)?;
+                .apply_within(inode, Growth::Slight)?;
         }
         inode.state_mut().scribe.count = self.count.wrapping_add(1);
         Ok(())

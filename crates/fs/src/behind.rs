@@ -13,7 +13,7 @@ use futures::future::{Either, join_all, select};
 use futures::stream::{self, FuturesOrdered};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sixfold_protocol::quota::Measure;
+use sixfold_protocol::project::Measure;
 use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, InodeId};
 
 use crate::inode::InodeState;

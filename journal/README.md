@@ -67,6 +67,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [levels](decisions/levels.md) | Levels: upgrades without a stop | current |
 | [limits](decisions/limits.md) | Which bugs are limits | current |
 | [limping-servers](decisions/limping-servers.md) | A server that limps | current |
+| [lines](decisions/lines.md) | A popular name's line repairs itself | current |
 | [loans](decisions/loans.md) | What the kernel may remember | superseded |
 | [lock-queue](decisions/lock-queue.md) | A queue for file locks | current |
 | [loopback](decisions/loopback.md) | A server reaches itself without a socket | current |
@@ -114,6 +115,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [seeing](decisions/seeing.md) | Seeing from the mounts, evicting by lease, and checking a moving tree | current |
 | [sequences](decisions/sequences.md) | One version for the stripes that are written in order | current |
 | [setting-aside](decisions/setting-aside.md) | When a store is set aside | current |
+| [short-cuts-for-names](decisions/short-cuts-for-names.md) | Short cuts for ordinary changes of names | current |
 | [simulator](decisions/simulator.md) | A simulator that can tell when it is blind | current |
 | [snapshot-eras](decisions/snapshot-eras.md) | A snapshot is the end of an era | current |
 | [stale-copies](decisions/stale-copies.md) | Sizes and link counts that the kernel discards | current |

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use sixfold_fs::inode::{Attrs, Decider, FileLock, FileLockOwner, Intent, Kind, Life, Role};
 use sixfold_fs::item::{DirEntry, vote_slot_key};
 use sixfold_fs::ops::{SetAttrs, SetName, Touch, Vote};
-use sixfold_fs::{Client, Error, InodeState, LogError, Rename};
+use sixfold_fs::{Client, Error, InodeState, Locking, LogError, Rename};
 use sixfold_protocol::entry::Change;
+use sixfold_protocol::reference::Flags;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime, access};
 
 use crate::harness::{Farm, ROOT, SECOND, new};
@@ -131,6 +132,24 @@ fn a_file_can_be_truncated_and_locked_while_its_move_into_another_set_is_in_doub
 }
 
 #[test]
+fn a_file_that_is_open_or_has_another_name_has_a_stat_while_its_move_is_in_doubt() {
+    for case in 0..3 {
+        let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
+        let (mount, other) = (farm.idle_mount(), farm.idle_mount());
+        let dir = directory_in(&mut farm, mount, SetId(1));
+        let file = farm.create(mount, ROOT, "file", new(Kind::File));
+        let _open = [mount, other].get(case).map(|node| farm.client(*node).refer(file, Flags::SIZE));
+        if _open.is_none() {
+            farm.call(mount, async move |client| client.link(file, ROOT, "second".into()).await);
+        }
+        let stat = async move |client: Client| client.stat(file).await;
+        let before = farm.call(other, stat).0;
+        leave_move_in_doubt(&mut farm, mount, dir);
+        assert_eq!(farm.answer(other, stat), Ok(before), "case {case}");
+    }
+}
+
+#[test]
 fn a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over() {
     let mut farm = Farm::slower_with(0, |plan| Plan { sets: 2, ..plan });
     let (mount, reader) = (farm.idle_mount(), farm.idle_mount());
@@ -141,6 +160,27 @@ fn a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over() {
     farm.pass(3 * SECOND);
     let lookup = farm.start(reader, async |client| client.entry(ROOT, &"file".into()).await.map(drop));
     assert_eq!(farm.wait(lookup, SECOND / 10), Some(Ok(())));
+}
+
+/// The mount's lookup is outdated, so it holds its names. The outage begins before the ends of those holds are stored.
+#[test]
+fn a_client_drops_its_own_holds_as_soon_as_the_outage_is_over() {
+    let mut farm = Farm::slower(0);
+    let (mount, other) = (farm.world.add_node(None, Locking::Eager), farm.idle_mount());
+    farm.create(other, ROOT, "file", new(Kind::File));
+    farm.call(mount, async |client| client.lookup(ROOT, "file".into()).await);
+    farm.call(other, async |client| {
+        client.rename(ROOT, "file".into(), ROOT, "moved".into(), Rename::Replace).await
+    });
+    let unlinked = farm.answer(mount, async |client| client.unlink(ROOT, "file".into()).await);
+    assert_eq!(unlinked, Err(Error::NotFound));
+    (0..3).for_each(|server| farm.world.stop(server, Stop::Crash));
+    farm.pass(12 * SECOND);
+    (0..3).for_each(|server| farm.world.start(server));
+    farm.pass(8 * SECOND);
+    let (_, took) =
+        farm.call(other, async |client| client.create(ROOT, "file".into(), new(Kind::File)).await);
+    assert!(took < SECOND / 2, "a create took {took:.1?}");
 }
 
 /// The first mount dies before it has resolved its intent, so the other's later change is carried out first.

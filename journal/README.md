@@ -77,6 +77,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [mount-options](decisions/mount-options.md) | What `mount -o` means | current |
 | [mount-structure](decisions/mount-structure.md) | The mount's parts, and a link that failed | superseded |
 | [mount](decisions/mount.md) | The mount: a thin layer that lets the kernel assume nothing | current |
+| [mounts-cache](decisions/mounts-cache.md) | A mount's cache is a share of the memory, on two shelves | current |
 | [names](decisions/names.md) | Names: the lock order and the commit protocol | current |
 | [needless-questions](decisions/needless-questions.md) | What a hot write waits behind, and the questions that the mount no longer asks | current |
 | [no-loans](decisions/no-loans.md) | The kernel remembers no directories | current |
@@ -111,6 +112,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [runtime](decisions/runtime.md) | The runtime: one mutex, and whoever holds it sends | current |
 | [salvage](decisions/salvage.md) | A salvage that asks | current |
 | [sealed-memory](decisions/sealed-memory.md) | A lost page lease breaks the seal of SQLite's index | current |
+| [seals](decisions/seals.md) | A seal is an attribute that only rises, and it is laid from the top down | current |
 | [second-claimants](decisions/second-claimants.md) | A server is the process that its peers reach | current |
 | [seeing](decisions/seeing.md) | Seeing from the mounts, evicting by lease, and checking a moving tree | current |
 | [sequences](decisions/sequences.md) | One version for the stripes that are written in order | current |
@@ -141,5 +143,6 @@ Language models wrote the code and the entries, and made every check that they r
 | [volume-changes](decisions/volume-changes.md) | Commands that check first, and can be run again | current |
 | [ways-to-pages](decisions/ways-to-pages.md) | A way to every node and page | current |
 | [who-combines](decisions/who-combines.md) | Who combines: a server, although the holder is quicker on one hot file | current |
+| [write-behind](decisions/write-behind.md) | Write-behind is a buffer above the log, and the log only keeps the lock | current |
 | [write-flags-and-blocks](decisions/write-flags-and-blocks.md) | `RWF_APPEND`, `RWF_NOAPPEND` and `st_blocks` | current |
 | [wrong-folders](decisions/wrong-folders.md) | Empty and old data folders on several servers | current |

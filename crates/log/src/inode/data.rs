@@ -29,6 +29,7 @@ impl<S: StateMachine> Inode<S> {
             committed,
             state: KnownState::Latest,
             item: &|_| None,
+            earlier_item: &|_| None,
             data,
         };
         let output = S::read_at_once(op, &view)?;

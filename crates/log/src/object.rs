@@ -467,6 +467,11 @@ impl<'a, S: StateMachine> CommittedView<'a, S> {
         if let KnownState::StablePart = self.state { Some(Cow::Borrowed(self.latest)) } else { self.state() }
     }
 
+    /// The state from before the log entries in flight, if there are any and a read may be ordered there.
+    pub fn earlier_state(&self) -> Option<S> {
+        if let KnownState::Before(metadata) = self.state { Some(S::load(self.id, metadata)) } else { None }
+    }
+
     /// These bytes of the data that goes with [`state`](Self::state), if they are at hand.
     pub fn data(&self, bytes: Range<u64>) -> Option<Bytes> {
         (self.data)(bytes)

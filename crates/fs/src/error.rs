@@ -62,6 +62,12 @@ pub enum Error {
     TooManyRetries(InodeId),
     #[error("inode {0} does not list that name, so it can only be removed; run `sixfold fsck --repair`")]
     StaleName(InodeId),
+    #[error("it is sealed")]
+    Sealed,
+    #[error("a program has it locked, or open for writing")]
+    InUse,
+    #[error("writes to inode {0} that were answered early have been lost, or may have been")]
+    WritesLost(InodeId),
     #[error("the tree has reached its quota")]
     QuotaExceeded,
     #[error("the two are under different quotas")]
@@ -156,6 +162,7 @@ impl Error {
                 | FileLockLost(_)
                 | NotPermitted
                 | StaleName(_)
+                | Error::Sealed
         )
     }
 }

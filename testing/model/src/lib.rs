@@ -18,6 +18,7 @@
 //! - [`dozing`]: a mount that had stopped its pings opens no file that could be deleted without it.
 //! - [`rounds`]: it gets no size that is lost, and no read that passes a write goes behind what it has shown.
 //! - [`holds`]: no append starts from a false end, whoever truncates meanwhile.
+//! - [`behind`]: writes that are answered early are seen by others, land in order, and are never lost unreported.
 //! - [`snapshots`]: a snapshot is one instant, never changes, and has no half of a rename.
 //!
 //! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch
@@ -25,6 +26,7 @@
 
 pub mod admission;
 pub mod audit;
+pub mod behind;
 pub mod dozing;
 pub mod entries;
 pub mod forward;

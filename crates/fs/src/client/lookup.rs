@@ -108,7 +108,11 @@ impl Client {
                     }
                     retries.next(self, dir).await?;
                 }
-                attrs => return Ok(Found { inode, stamp, attrs: attrs?, detail }),
+                attrs => {
+                    let found = Found { inode, stamp, attrs: attrs?, detail };
+                    self.shared.sequences.note_found(self, dir, &name, &found);
+                    return Ok(found);
+                }
             }
         }
     }

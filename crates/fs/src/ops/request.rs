@@ -209,6 +209,7 @@ impl Request {
         if self.op.begins_change() {
             object.check_admitted(self.is_early)?;
         }
+        super::seal::check_op(object.state(), &self.op)?;
         check_project(object.state(), &self.op, self.project)?;
         // A change that waits here keeps its mount from serving pages, which a cut may need. So the refusal comes first.
         let next_phase = check_pass(object, &self.op, self.pass)?;
@@ -265,7 +266,7 @@ impl Request {
 impl Op {
     /// Whether a program changes a file or a name by this, or gets the means to. The other writes finish what was begun, as
     /// a write-back does, or keep no data.
-    fn begins_change(&self) -> bool {
+    pub(super) fn begins_change(&self) -> bool {
         matches!(
             self,
             Self::Write(_)
@@ -277,6 +278,9 @@ impl Op {
                 | Self::SetAttrs(_)
                 | Self::SetXattr(_)
                 | Self::SetList(_)
+                | Self::SetSeal(_)
+                | Self::SetWriteBehind(_)
+                | Self::SaveWrites(_)
                 | Self::Vote(_)
         )
     }
@@ -313,7 +317,11 @@ impl StateMachine for InodeState {
         self.attrs().is_some_and(|attrs| attrs.links == 0)
     }
 
-    /// The stable part is the type, mode, owner, group and access lists of a live inode.
+    fn may_answer_early(&self) -> bool {
+        self.attrs().is_some_and(|attrs| attrs.writes_behind && attrs.kind == Kind::File)
+    }
+
+    /// The stable part is the type, mode, owner, group, access lists, seal and policy of a live inode.
     ///
     /// An intent takes effect when its transaction commits, which happens on another inode. A file's set-id bits are
     /// dropped by writes, which do not recall the stable part.

@@ -11,6 +11,7 @@ mod contended_names;
 mod disputes;
 mod dozing;
 mod errands;
+mod everyday;
 mod failover;
 mod hand_overs;
 mod hard_waits;
@@ -43,12 +44,14 @@ mod repairs;
 mod restores;
 mod reverts;
 mod rollbacks;
+mod seals;
 mod slowest_call;
 mod snapshots;
 mod split_sets;
 mod streams;
 mod turns;
 mod unsound_fifth;
+mod write_behind;
 
 use std::time::Duration;
 

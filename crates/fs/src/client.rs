@@ -30,6 +30,7 @@ pub use self::names::{NewInode, Opened};
 pub use self::references::{Notice, Reference};
 pub use self::rename::Rename;
 pub use self::turns::{ASKS_FOR_CUTS, ASKS_FOR_HOLDS};
+use crate::behind::Behind;
 use crate::bookmarks::Bookmarks;
 use crate::closes::Closes;
 use crate::file_locks::FileLocks;
@@ -38,6 +39,7 @@ use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
 use crate::ops::{Allocate, ContestPageLease, Op, Operation, Output, Pass, Request, SetAttrs, Stat};
 use crate::retries::Retries;
+use crate::sequences::Sequences;
 use crate::transaction::{self, Coordinator, Errand, FarVotes};
 use crate::{Conflict, Error, InodeState, Result, Stats};
 
@@ -61,6 +63,8 @@ pub struct Client {
     rests_on: Vec<SetId>,
     debts: Debts,
     wants_receipts: bool,
+    /// The calls save writes that were answered early, and so do not wait for those.
+    is_saving: bool,
     far_votes: Option<Arc<FarVotes>>,
     /// The errand whose steps the calls are.
     errand: Option<Arc<Errand>>,
@@ -72,7 +76,9 @@ pub struct Client {
 struct Shared {
     numbers: InodeNumbers,
     file_locks: FileLocks,
+    behind: Behind,
     listings: Listings,
+    sequences: Sequences,
     bookmarks: Bookmarks,
     closes: Closes,
     /// When this client last did something that may have freed a quota.
@@ -98,6 +104,7 @@ impl Client {
             rests_on,
             debts: Debts::new(),
             wants_receipts: false,
+            is_saving: false,
             far_votes: None,
             errand: None,
             shared,
@@ -117,6 +124,7 @@ impl Client {
             rests_on: self.rests_on.clone(),
             debts: self.debts.clone(),
             wants_receipts: self.wants_receipts,
+            is_saving: self.is_saving,
             far_votes: self.far_votes.clone(),
             errand: self.errand.clone(),
             shared: self.shared.clone(),
@@ -209,7 +217,8 @@ impl Client {
     /// Runs one operation on one inode. Servers and tools use this, and programs want the file system's calls.
     pub async fn apply<O: Operation>(&self, inode: InodeId, op: O) -> Result<O::Output> {
         let request = self.request(op);
-        let at_once = if O::PROPERTIES.is_write { None } else { self.leader.read_at_once(inode, &request) };
+        let must_wait = O::PROPERTIES.is_write || self.is_behind_writes(inode, &request.op);
+        let at_once = if must_wait { None } else { self.leader.read_at_once(inode, &request) };
         match at_once {
             Some(output) => output,
             // Boxed, so that a task is no larger than its usual path needs. A task is copied whole when it starts.
@@ -319,6 +328,9 @@ impl Client {
 
     /// A request is validated here too, because a server would end the session of a client that forwarded a bad one.
     pub(crate) async fn send_once(&self, inode: InodeId, mut request: Request) -> Result<Output> {
+        if !self.is_saving && self.is_behind_writes(inode, &request.op) {
+            Box::pin(self.end_writes(inode)).await;
+        }
         for &set in self.rests_on.iter().filter(|set| **set != inode.set()) {
             request.dependencies.insert(set, self.positions(set));
         }
@@ -369,6 +381,15 @@ impl Client {
 
     pub(crate) fn file_locks(&self) -> &FileLocks {
         &self.shared.file_locks
+    }
+
+    pub(crate) fn behind(&self) -> &Behind {
+        &self.shared.behind
+    }
+
+    /// A clone for the task that saves a file's writes.
+    pub(crate) fn saving(&self) -> Self {
+        Self { is_saving: true, ..self.acting_as(Identity::default()) }
     }
 
     pub(crate) fn listings(&self) -> &Listings {

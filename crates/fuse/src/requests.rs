@@ -12,7 +12,9 @@ use std::sync::{Arc, OnceLock, mpsc};
 use bytes::Bytes;
 use fuser::*;
 use sixfold_fs::NewInode;
+use sixfold_fs::behind::Writer;
 use sixfold_fs::inode::{FileLock, Kind};
+use sixfold_fs::ops::Seal;
 
 use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
@@ -23,6 +25,7 @@ use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::order::Lock;
 use crate::quotas::{QUOTA, QuotaReply, parse_order};
 use crate::reply::{DirectRead, PageIn};
+use crate::sealed::Timed;
 use crate::snapshots::{is_folder, is_frozen, or_folder};
 use crate::{attrs, kernel};
 
@@ -49,9 +52,10 @@ impl Filesystem for Requests {
         kernel::negotiate(config)
     }
 
-    /// Only a wait for a file lock can be interrupted. Everything else ends in bounded time, unless the mount is hard.
+    /// Only a wait for a file lock, or an order, can be interrupted. Everything else ends in bounded time, unless the mount is hard.
     fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), Errno> {
         self.locks.interrupt(request);
+        self.mount.orders.interrupt(request);
         self.mount.hard.get().inspect(|hard| hard.note_signal(request));
         Ok(())
     }
@@ -74,13 +78,13 @@ impl Filesystem for Requests {
         if is_folder(dir, name) {
             return self.on_name("lookup", request, (dir, name), reply, |at| or_folder(self.mount.clone().lookup(at, caller)));
         }
+        if self.mount.seal_of(dir) != Seal::None {
+            return self.on_name("lookup", request, (dir, name), Timed(reply), |at| self.mount.clone().lookup_sealed(at, caller));
+        }
         self.on_name("lookup", request, (dir, name), reply, |at| self.mount.clone().lookup(at, caller));
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        if is_frozen(ino) {
-            return self.mount.snapshots.forget(ino, lookups);
-        }
         self.mount.forget(ino, lookups);
     }
 
@@ -147,6 +151,9 @@ impl Filesystem for Requests {
         if is_frozen(to_dir) || is_folder(to_dir, to_name) {
             return reply.error(Errno::EROFS);
         }
+        if self.mount.seal_of(to_dir) != Seal::None {
+            return reply.error(Errno::EPERM);
+        }
         self.on_name("rename", request, (dir, name), reply, |from| {
             self.mount.clone().rename(from, self.place(to_dir, to_name), flags, Requester::of(request))
         });
@@ -162,12 +169,19 @@ impl Filesystem for Requests {
             return self.on_inode("stat", request, ino, reply, |inode| ready(self.mount.keepers_reply(inode, ino)));
         }
         self.mount.tree.note_getattr(request.pid(), ino);
-        self.on_inode("stat", request, ino, reply, |inode| {
+        let stat = |inode| {
             let (mount, caller) = (self.mount.clone(), Requester::of(request));
             async move {
                 let attr = mount.clone().stat(inode, ino, caller, handle.is_some()).await?;
                 mount.squash_check(inode, attrs::kind(attr.kind), caller).await.map(|()| attr)
             }
+        };
+        if self.mount.seal_of(ino) == Seal::None {
+            return self.on_inode("stat", request, ino, reply, stat);
+        }
+        self.on_inode("stat", request, ino, Timed(reply), |inode| {
+            let (mount, stat, thread) = (self.mount.clone(), stat(inode), request.pid());
+            async move { mount.stat_sealed(inode, ino, stat.await?, thread).await }
         });
     }
 
@@ -308,13 +322,16 @@ impl Filesystem for Requests {
         });
     }
 
-    /// Every write is committed before it is answered, and the kernel has written its pages back by now.
+    /// The kernel has written its pages back by now.
     fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         if is_frozen(ino) {
             return reply.ok();
         }
         let mount = self.mount.clone();
-        self.on_inode("fsync", request, ino, reply, |_| async move { mount.await_stores(ino).await });
+        self.on_inode("fsync", request, ino, reply, |inode| async move {
+            let written = mount.client.save_writes(inode).await;
+            mount.await_stores(ino).await.and(written.map_err(Into::into))
+        });
     }
 
     fn syncfs(&self, request: &Request, ino: INodeNo, reply: ReplyEmpty) {
@@ -341,6 +358,9 @@ impl Filesystem for Requests {
         {
             return if is_frozen(ino) { reply.ioctl(0, &[]) } else { self.on_question(request, ino, question, reply) };
         }
+        if command == crate::orders::ORDER {
+            return self.on_order(request, ino, argument, reply);
+        }
         if command == QUOTA && let Some(order) = parse_order(argument) {
             let caller = Requester::of(request);
             return self.on_inode("quota", request, ino, QuotaReply(reply), |dir| self.mount.clone().obey_quota(dir, order, caller));
@@ -366,12 +386,14 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         if is_frozen(ino) {
+            self.mount.snapshots.close(ino);
             return reply.ok();
         }
         self.mount.long_writes.forget(handle);
         self.mount.spliced_copies.forget(handle);
         let (locks, mount) = (self.locks.clone(), self.mount.clone());
         self.on_inode("close", request, ino, reply, |inode| async move {
+            mount.client.close_writer(inode, Writer(handle.0)).await;
             let released = locks.release(inode, handle).await;
             mount.outlast_stores(ino).await;
             mount.exits.forget(handle);
@@ -431,7 +453,7 @@ impl Filesystem for Requests {
         kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         if is_frozen(ino) {
-            return self.lock_frozen(request, kind, reply);
+            return self.lock_frozen(request, ino, kind, reply);
         }
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
         let (Requester { uid: user, thread, .. }, wait) = (Requester::of(request), wait.then(|| request.request_id()));
@@ -445,7 +467,7 @@ impl Filesystem for Requests {
         pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         if is_frozen(ino) {
-            return self.lock_frozen(request, kind, reply);
+            return self.lock_frozen(request, ino, kind, reply);
         }
         let (owner, wait) = (self.locks.owner(owner, true), wait.then(|| request.request_id()));
         let Requester { uid: user, thread, .. } = Requester::of(request);

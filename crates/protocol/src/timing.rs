@@ -239,8 +239,10 @@ pub const IN_THE_WAY_MAX: Duration = DEAF_MAX.saturating_sub(secs(1));
 pub const HELD_UP: Duration = millis(100);
 /// How long servers that answer pings may take to sync before the lock is taken afresh.
 pub const STALL_MAX: Timeout = Timeout::new(3000, 4);
-/// How long a deferred change waits for an entry to carry it.
-pub const DEFER_MAX: Duration = millis(200);
+/// How long a deferred change waits at a home for an entry to carry it. No other client could have a lease meanwhile in any case.
+pub const DEFER_MAX: Duration = LEASE_AFTER.saturating_sub(LEADER_TICK).saturating_sub(LEADER_TICK);
+/// The same at any other leader, which may leave at any moment, and for an inode that only waits to be deleted.
+pub const BRIEF_DEFER_MAX: Duration = millis(200);
 /// A read may be ordered before entries in flight only while they are younger than this. Later, their writer may have
 /// been told that they failed, and a failed write must not appear after a read that missed it.
 pub const OVERTAKE_MAX: Duration = millis(100);
@@ -261,7 +263,7 @@ pub const PROMISES_GRACE: Duration = millis(300);
 pub const PARKED_MAX: Duration = secs(2);
 /// How often busy inodes look at the time. No healthy operation waits for a tick.
 pub const LEADER_TICK: Duration = millis(50);
-/// A client that has had no call for this long keeps only a part of its cache, and a server probes its peers less often.
+/// A server that has had no call for this long keeps only a part of its cache, and probes its peers less often.
 pub const IDLE_AFTER: Duration = secs(5);
 /// A kept lock takes memory on six servers, so it must not outlast its use by much.
 pub const UNUSED_LOCK_MAX: Duration = secs(300);

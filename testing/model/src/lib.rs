@@ -5,6 +5,7 @@
 //! - [`queue`]: tickets, yields and recalls give everybody a turn at a lock.
 //! - [`leases`]: a cache is current while its lock is trusted, whichever servers restart.
 //! - [`read_leases`]: so is a mount's copy under a lease from the inode's home, which holds the lock.
+//! - [`spared_leases`]: it stays so if that mount's own writes do not recall the lease.
 //! - [`entries`]: committed entries survive any recovery, and a lost disk.
 //! - [`lives`]: a deleted inode stays deleted, and a living one alive, whichever disks go back in turn.
 //! - [`forward`]: a write operation that is sent to several homes happens at most once.
@@ -17,6 +18,7 @@
 //! - [`dozing`]: a mount that had stopped its pings opens no file that could be deleted without it.
 //! - [`rounds`]: it gets no size that is lost, and no read that passes a write goes behind what it has shown.
 //! - [`holds`]: no append starts from a false end, whoever truncates meanwhile.
+//! - [`behind`]: writes that are answered early are seen by others, land in order, and are never lost unreported.
 //! - [`snapshots`]: a snapshot is one instant, never changes, and has no half of a rename.
 //!
 //! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch
@@ -24,6 +26,7 @@
 
 pub mod admission;
 pub mod audit;
+pub mod behind;
 pub mod dozing;
 pub mod entries;
 pub mod forward;
@@ -39,4 +42,5 @@ pub mod rounds;
 pub mod search;
 pub mod set;
 pub mod snapshots;
+pub mod spared_leases;
 pub mod unrecorded_locks;

@@ -15,6 +15,7 @@ use sixfold_model::queue::{self, Queue};
 use sixfold_model::read_leases::{self, ReadLeases};
 use sixfold_model::rounds::{self, Rounds};
 use sixfold_model::search::{Model, NO_DEADLOCK, Promise, search};
+use sixfold_model::spared_leases::{self, SparedLeases};
 use sixfold_protocol::message::Mode::{Exclusive, Shared};
 
 fn holds(model: impl Model + Debug) {
@@ -142,6 +143,16 @@ const ONE_MOUNT: ReadLeases = ReadLeases { mounts: 1, in_flight: 4, faults: Some
 fn no_read_lease_outlives_a_write() {
     holds(ONE_MOUNT);
     holds(ReadLeases { mounts: 2, in_flight: 2, faults: Some(0), flaw: None });
+}
+
+#[test]
+fn a_lease_that_outlasts_its_mounts_writes_stays_true_and_every_rule_for_that_is_needed() {
+    use spared_leases::Flaw::*;
+    holds(SparedLeases(None));
+    for flaw in [SparesNewerLease, ReadsPastOwnWrite, LeavesCopyUnresolved, SparesForAll] {
+        breaks(SparedLeases(Some(flaw)), read_leases::LEASE_IS_CURRENT);
+    }
+    breaks(SparedLeases(Some(AnswersUnderCover)), spared_leases::COVER_HOLDS);
 }
 
 #[test]
@@ -352,5 +363,25 @@ fn every_rule_of_audits_is_needed() {
     }
     for flaw in [OpensOnEarlierAudit, ServesBeforeMend, ResolvesWithoutReceipt] {
         breaks(Audit { flaw: Some(flaw), has_mount: true, ..REVERTS }, audit::OLD_NAME_IS_HIDDEN);
+    }
+}
+
+#[test]
+fn write_behind_keeps_its_promises_and_every_rule_for_that_is_needed() {
+    use sixfold_model::behind::Flaw::*;
+    use sixfold_model::behind::{
+        Behind, CLOSE_SAVES_ALL, KEEPS_LATER_WRITES, LEAVES_A_PREFIX, READS_SEE_ALL,
+    };
+    holds(Behind { writes: 5, flaw: None });
+    for (flaw, promise) in [
+        (AnswersUnlocked, READS_SEE_ALL),
+        (ReleasesUnsaved, READS_SEE_ALL),
+        (IgnoresCount, LEAVES_A_PREFIX),
+        (IgnoresRival, KEEPS_LATER_WRITES),
+        (WritesOnAfterLoss, LEAVES_A_PREFIX),
+        (ClosesAtOnce, CLOSE_SAVES_ALL),
+        (ForgetsLoss, CLOSE_SAVES_ALL),
+    ] {
+        breaks(Behind { writes: 3, flaw: Some(flaw) }, promise);
     }
 }

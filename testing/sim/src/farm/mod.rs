@@ -4,12 +4,14 @@
 
 mod access_lists;
 mod audits;
+mod births;
 mod blackouts;
 mod catching_up;
 mod contended_names;
 mod disputes;
 mod dozing;
 mod errands;
+mod everyday;
 mod failover;
 mod hand_overs;
 mod hard_waits;
@@ -23,6 +25,7 @@ mod limping;
 mod lock_moves;
 mod mends;
 mod mixes;
+mod name_costs;
 mod notices;
 mod page_leases;
 mod pauses;
@@ -41,12 +44,14 @@ mod repairs;
 mod restores;
 mod reverts;
 mod rollbacks;
+mod seals;
 mod slowest_call;
 mod snapshots;
 mod split_sets;
 mod streams;
 mod turns;
 mod unsound_fifth;
+mod write_behind;
 
 use std::time::Duration;
 

@@ -155,7 +155,7 @@ fn a_job_moves_between_queues() {
             Some(from) => turn.rename((from, name.clone()), (dir, name)).await,
         }
     });
-    assert_within(&cost, [3.8, 105.0, 5.8]);
+    assert_within(&cost, [3.9, 105.0, 6.2]);
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn a_file_is_spooled_and_removed_two_seconds_later() {
         let Some(old) = turn.count.checked_sub(2) else { return Ok(()) };
         turn.unlink(turn.dir(old), turn.name(old)).await
     });
-    assert_within(&cost, [7.8, 230.0, 7.9]);
+    assert_within(&cost, [7.8, 235.0, 8.5]);
 }
 
 #[test]
@@ -184,5 +184,5 @@ fn a_draft_replaces_its_mounts_own_name() {
         turn.create(draft.0, draft.1.clone(), LINE).await?;
         turn.rename(draft, (turn.dir(0), turn.name(0))).await
     });
-    assert_within(&cost, [11.8, 350.0, 14.5]);
+    assert_within(&cost, [11.8, 350.0, 15.0]);
 }

@@ -29,7 +29,7 @@ use self::reference::{Cover, Reference, Touch};
 use self::sureness::Sureness;
 use self::vouches::Vouches;
 use crate::notices::{News, Notices};
-use crate::session::Sessions;
+use crate::session::{Sessions, Stake};
 
 /// After an outage every reference needs a read, and a mount may have one to each of a million directories.
 const REVIEWS_MAX: usize = 64;
@@ -119,8 +119,8 @@ impl References {
         self.all.get(&inode).map(Reference::wanted).unwrap_or_default()
     }
 
-    pub(crate) fn has_open_file(&self, set: SetId) -> bool {
-        self.vouches.has_open_file(set)
+    pub(crate) fn stake(&self, set: SetId) -> Stake {
+        self.vouches.stake(set)
     }
 
     pub(crate) fn is_sure(&self, inode: InodeId, flags: Flags, now: Instant) -> bool {

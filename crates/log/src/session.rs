@@ -42,6 +42,7 @@ use sixfold_protocol::{
 
 pub(crate) use self::credits::Class;
 use self::credits::{Credit, Turns};
+pub(crate) use self::dozing::Stake;
 use self::dozing::Use;
 use self::gate::Gate;
 pub(crate) use self::gate::{GateVerdict, Rest, Work};

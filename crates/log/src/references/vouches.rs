@@ -14,7 +14,7 @@ use sixfold_protocol::validate::REFERENCES_MAX;
 use sixfold_protocol::{InodeId, Instant, SET_SIZE, ServerId, SetId};
 
 use super::reference::Slots;
-use crate::session::Sessions;
+use crate::session::{Sessions, Stake};
 
 /// How long before the vouches for cached pages end, new ones are asked for.
 const RENEWED_AHEAD: Duration = Duration::from_millis(450);
@@ -63,8 +63,12 @@ impl Vouches {
         self.first_end
     }
 
-    pub(super) fn has_open_file(&self, set: SetId) -> bool {
-        self.sets.get(usize::from(set.0)).is_some_and(|set| set.openers > 0)
+    pub(super) fn stake(&self, set: SetId) -> Stake {
+        match self.sets.get(usize::from(set.0)) {
+            Some(Set { openers: 1.., .. }) => Stake::Work,
+            Some(Set { followers: 1.., .. }) => Stake::Directories,
+            _ => Stake::Nothing,
+        }
     }
 
     pub(super) fn count_users(&mut self, set: SetId, flags: Flags, change: isize) {

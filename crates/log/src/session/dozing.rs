@@ -1,4 +1,4 @@
-//! A mount stops its pings to a set that it does not use, and so costs only the servers that it does.
+//! A mount stops its pings to a set that it does not use, or halves them if it follows a directory there.
 //!
 //! While it **dozes** it keeps its connections, and hears of each change to the directories that it follows. It has no open
 //! file there, so the servers delete files without waiting for its pings. It therefore learns nothing from the set until four
@@ -10,6 +10,16 @@ use sixfold_protocol::timing::{DOZE_AFTER, DOZING_PING_GAP, PING_GAP_MAX};
 use sixfold_protocol::{Instant, READ_QUORUM, ServerId, SetId, unless_planted};
 
 use super::{Sessions, State};
+
+/// What a client has in a set.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Stake {
+    Nothing,
+    /// It only follows them for its kernel.
+    Directories,
+    /// An open file, or a call.
+    Work,
+}
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Use {
@@ -47,13 +57,13 @@ impl Sessions {
         }
     }
 
-    /// Sends the usual pings. A set that `has_work` counts as used.
-    pub(crate) fn ping_all(&mut self, has_work: impl Fn(SetId) -> bool, now: Instant) {
+    /// Sends the usual pings.
+    pub(crate) fn ping_all(&mut self, stake: impl Fn(SetId) -> Stake, now: Instant) {
         for set in (0..self.uses.len() as u16).map(SetId) {
             if self[set.server(0)].state == State::Unused {
                 continue;
             }
-            if has_work(set) || self.needs_pongs(set, now) {
+            if stake(set) == Stake::Work || self.needs_pongs(set, now) {
                 self.uses[usize::from(set.0)].last_at = now;
             }
             let used = &mut self.uses[usize::from(set.0)];
@@ -67,15 +77,26 @@ impl Sessions {
                         self.renew_doze(server);
                     }
                 }
+                (true, true) if stake(set) == Stake::Directories => self.ping_before_a_restart_ends(set, now),
                 (true, true) => {}
             }
         }
-        self.ping_one_dozing(now);
+        self.ping_one_dozing(|set| stake(set) == Stake::Nothing, now);
     }
 
-    /// Only a ping shows that a server's machine has lost the connection.
-    fn ping_one_dozing(&mut self, now: Instant) {
-        let dozing = self.servers().filter(|server| self.dozes(server.set()));
+    /// Only a ping shows that a machine has lost power, and with it the references. So each server gets one within the time
+    /// that it waits when it starts.
+    fn ping_before_a_restart_ends(&mut self, set: SetId, now: Instant) {
+        for server in set.servers() {
+            if now - self[server].pinged_at >= DOZING_PING_GAP {
+                self.ping(server, now);
+            }
+        }
+    }
+
+    /// Pings the servers of the `chosen` sets in turn, so that a lost connection is found in the end.
+    fn ping_one_dozing(&mut self, chosen: impl Fn(SetId) -> bool, now: Instant) {
+        let dozing = self.servers().filter(|server| self.dozes(server.set()) && chosen(server.set()));
         let pinged = dozing.map(|server| (self[server].pinged_at, server));
         if let (Some((_, server)), Some((last_at, _))) = (pinged.clone().min(), pinged.max())
             && now - last_at >= DOZING_PING_GAP

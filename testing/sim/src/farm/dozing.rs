@@ -69,14 +69,14 @@ fn chmod(farm: &mut Farm, node: NodeId, mode: u16) -> Duration {
     farm.call(node, async move |client| client.set_attrs(ROOT, change).await).1
 }
 
-/// TCP adds one to each, to acknowledge the pong.
+/// Of those, 4.5 go to the set of the directory that it follows.
 #[test]
-fn an_idle_mount_sends_under_one_packet_a_second_however_many_servers_there_are() {
+fn an_idle_mount_sends_under_six_pings_a_second_however_many_servers_there_are() {
     for sets in [1, 5] {
         let mut farm = Farm::of_sets(0, sets.into());
         let sleeper = Sleeper::new(&mut farm, sets);
         let packets = sleeper.packets_in(&mut farm, 3 * SILENCE_MAX);
-        assert!(packets <= 3 * SILENCE_MAX.as_secs(), "{packets} packets to {sets} sets");
+        assert!(packets <= 3 * SILENCE_MAX.as_secs() * 11 / 2, "{packets} packets to {sets} sets");
         let took = farm.call(sleeper.node, async |client| client.stat(ROOT).await).1;
         assert!(took < PROMPT, "the next call took {took:?}");
     }
@@ -107,6 +107,25 @@ fn a_dozing_mount_has_each_change_of_a_directory_before_its_author_is_answered()
             farm.world.start(server);
             farm.pass(2 * ASLEEP_AFTER);
         }
+        Ok(())
+    });
+}
+
+/// The connections end with no word, and the machines are back at once.
+#[test]
+fn a_dozing_mount_misses_no_change_after_a_power_cut() {
+    on_cases(24, |seed| {
+        let mut farm = Farm::of_sets(seed, 3);
+        let (sleeper, author) = (Sleeper::new(&mut farm, 3), farm.mount());
+        farm.pass_some_of(DOZE_AFTER / 2);
+        let first = farm.rng.usize(..SET_SIZE);
+        let servers = Vec::from_iter((first..).take(4 + seed as usize % 3).map(|it| it % SET_SIZE));
+        servers.iter().for_each(|&server| farm.world.stop(server, Stop::PowerCut));
+        servers.iter().for_each(|&server| farm.world.start(server));
+        chmod(&mut farm, author, 0o700);
+        // A mount that is awake needs as long, since it returns to the servers at the same time as the author.
+        farm.pass(10 * MILLISECOND);
+        assert_eq!(sleeper.mode.load(Relaxed), 0o700);
         Ok(())
     });
 }

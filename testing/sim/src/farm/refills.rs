@@ -110,7 +110,7 @@ fn what_two_lost_drives_both_held_is_rebuilt_first() {
 fn a_file_that_is_written_in_order_has_three_versions_at_most_and_is_rebuilt_with_them() {
     const CALL: usize = 7000;
     let mut farm = Farm::slower(0);
-    let (file, mount, admin) = (farm.make_file(), farm.world.add_node(None, Locking::Eager), farm.admin());
+    let (file, mount) = (farm.make_file(), farm.world.add_node(None, Locking::Eager));
     for offset in (0..100 * CALL).step_by(CALL) {
         let data = contents(0, offset + CALL).slice(offset..);
         farm.call(mount, async move |client| client.write(file, offset as u64, data).await);
@@ -120,6 +120,7 @@ fn a_file_that_is_written_in_order_has_three_versions_at_most_and_is_rebuilt_wit
     let list = async move |client: Client| {
         client.ask(ServerId(0), Query::Copy(file, Version::ZERO, Want::Extents(0))).await
     };
+    let admin = farm.admin();
     let listed = farm.answer(admin, list);
     assert!(matches!(&listed, Ok(Answer::Copied(_, Data::Extents(all, _))) if all.len() <= 3), "{listed:?}");
     (1..3).for_each(|server| farm.world.stop(server, Stop::Crash));

@@ -23,6 +23,8 @@ pub struct SparedLeases(pub Option<Flaw>);
 pub enum Flaw {
     /// The mount's word counts for a lease that it has not got yet.
     SparesNewerLease,
+    /// It counts for a write that has come before it.
+    SparesForEarlierWrite,
     /// The mount goes on reading a copy that its write of data changes.
     ReadsPastOwnWrite,
     /// The mount does not run its resolve on the copy.
@@ -58,8 +60,8 @@ struct Record {
 pub struct State {
     /// Those that have run, of the mount and of the other writer.
     writes: [u8; 2],
-    /// The mount's writes that have arrived, and wait for recalls.
-    waiting: u8,
+    /// The mount's writes that have arrived, and wait for recalls: those that came while no lease was spared, and the rest.
+    waiting: [u8; 2],
     given: u8,
     record: Option<Record>,
     requests: VecDeque<Request>,
@@ -105,7 +107,9 @@ impl SparedLeases {
             next.step(format_args!("the home gets a request"), |it| {
                 it.requests.pop_front();
                 match (request, &mut it.record) {
-                    (Request::Write, _) => it.waiting += 1,
+                    (Request::Write, record) => {
+                        it.waiting[usize::from(record.is_some_and(|it| it.is_spared))] += 1
+                    }
                     (Request::Spare(serial), Some(record)) => {
                         record.is_spared |= record.serial <= serial || self.has(Flaw::SparesNewerLease)
                     }
@@ -114,7 +118,10 @@ impl SparedLeases {
                 }
             });
         }
-        if state.given < EVENTS_MAX && state.waiting == 0 && state.record.is_none_or(|it| !it.is_recalled) {
+        if state.given < EVENTS_MAX
+            && state.waiting == [0; 2]
+            && state.record.is_none_or(|it| !it.is_recalled)
+        {
             next.step(format_args!("the home gives a lease"), |it| {
                 it.given += 1;
                 it.record = Some(Record { serial: it.given, is_spared: false, is_recalled: false });
@@ -127,10 +134,14 @@ impl SparedLeases {
                 it.replies.push_back(Reply::Recall(record.serial));
             });
         }
-        if state.waiting > 0 && state.record.is_none_or(|record| record.is_spared) {
-            next.step(format_args!("the mount's write runs"), |it| {
-                (it.waiting, it.writes[0]) = (it.waiting - 1, it.writes[0] + 1)
-            });
+        for came_later in [false, true] {
+            let (kind, spares) =
+                (usize::from(came_later), came_later || self.has(Flaw::SparesForEarlierWrite));
+            if state.waiting[kind] > 0 && state.record.is_none_or(|record| record.is_spared && spares) {
+                next.step(format_args!("the mount's write runs"), |it| {
+                    (it.waiting[kind], it.writes[0]) = (it.waiting[kind] - 1, it.writes[0] + 1)
+                });
+            }
         }
         if state.writes[1] == 0 && state.record.is_none_or(|it| it.is_spared && self.has(Flaw::SparesForAll))
         {

@@ -149,7 +149,9 @@ fn no_read_lease_outlives_a_write() {
 fn a_lease_that_outlasts_its_mounts_writes_stays_true_and_every_rule_for_that_is_needed() {
     use spared_leases::Flaw::*;
     holds(SparedLeases(None));
-    for flaw in [SparesNewerLease, ReadsPastOwnWrite, LeavesCopyUnresolved, SparesForAll] {
+    for flaw in
+        [SparesNewerLease, SparesForEarlierWrite, ReadsPastOwnWrite, LeavesCopyUnresolved, SparesForAll]
+    {
         breaks(SparedLeases(Some(flaw)), read_leases::LEASE_IS_CURRENT);
     }
     breaks(SparedLeases(Some(AnswersUnderCover)), spared_leases::COVER_HOLDS);

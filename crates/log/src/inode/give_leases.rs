@@ -38,7 +38,8 @@ impl<S: StateMachine> Inode<S> {
         for call in self.queue.iter_mut().filter(|call| call.is_write() && !call.is_clear_of_leases) {
             let mut is_clear = true;
             if is_leased {
-                let is_spared = |link| call.changes.is_empty() && lessor.is_spared(inode, link);
+                let spares = unless_planted!(call.spares_lease, "lease-12-spare-for-an-earlier-write", true);
+                let is_spared = |link| spares && lessor.is_spared(inode, link);
                 is_clear = match call.remote_caller().filter(|caller| is_spared(caller.link)) {
                     Some(caller) => lessor.recall_but(out, inode, &Part::Whole, Some(caller.link)),
                     None => *is_whole_clear.get_or_insert_with(|| lessor.recall(out, inode, &Part::Whole)),

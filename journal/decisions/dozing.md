@@ -25,7 +25,7 @@ With four such machines in a set, `getcwd` missed a move until the next ping. A 
 
 ## The rules
 
-1. A mount dozes at a set after 20 s with no call, notice or open file there, if all six servers answer. It tells them so, and gives up its leases.
+1. A mount dozes at a set after 20 s with no call, notice or open file there, if all six servers answer and it holds no file lock anywhere. It tells them so, and gives up its leases.
 2. Every 1.3 s it then pings each server of a set in which it follows a directory, and one of all the others in turn. A lost connection, a notice or any use wakes the set.
 3. A server waits 0.3 s for a dozing holder to confirm a notice, and deletes files without waiting for its pings.
 4. So a mount that wakes reads nothing from the set until four servers have answered a ping. [The model](../../testing/model/src/dozing.rs) loses an open file without that.

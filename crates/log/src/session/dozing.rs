@@ -17,7 +17,7 @@ pub(crate) enum Stake {
     Nothing,
     /// It only follows them for its kernel.
     Directories,
-    /// An open file, or a call.
+    /// An open file, a file lock or a call.
     Work,
 }
 

@@ -29,7 +29,6 @@ Language models wrote the code and the entries, and made every check that they r
 | [dead-relays](decisions/dead-relays.md) | A dead client's write that lands late | current |
 | [disputed-commits](decisions/disputed-commits.md) | Keeping a disputed commit aside | superseded |
 | [diverged-stores](decisions/diverged-stores.md) | When a diverged store may catch up | current |
-| [dozing](decisions/dozing.md) | A mount dozes at the sets that it does not use | current |
 | [drives](decisions/drives.md) | Drives lie behind the flash | current |
 | [encryption](decisions/encryption.md) | Encryption: rustls for the records, and handshakes on other threads | current |
 | [errands](decisions/errands.md) | A crowded directory's home drives its changes | current |

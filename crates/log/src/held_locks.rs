@@ -36,10 +36,6 @@ impl HeldLocks {
         self.list.serials.len() < HeldAdvisoryLocks::MAX / 4 * 3
     }
 
-    pub(crate) fn holds_any(&self) -> bool {
-        !self.list.serials.is_empty()
-    }
-
     /// Whether the list can take no more serials at all.
     pub fn is_full(&self) -> bool {
         self.list.serials.len() >= HeldAdvisoryLocks::MAX

@@ -29,7 +29,7 @@ use self::reference::{Cover, Reference, Touch};
 use self::sureness::Sureness;
 use self::vouches::Vouches;
 use crate::notices::{News, Notices};
-use crate::session::{Sessions, Stake};
+use crate::session::Sessions;
 
 /// After an outage every reference needs a read, and a mount may have one to each of a million directories.
 const REVIEWS_MAX: usize = 64;
@@ -117,10 +117,6 @@ impl References {
 
     pub(crate) fn wanted(&self, inode: InodeId) -> Flags {
         self.all.get(&inode).map(Reference::wanted).unwrap_or_default()
-    }
-
-    pub(crate) fn stake(&self, set: SetId) -> Stake {
-        self.vouches.stake(set)
     }
 
     pub(crate) fn is_sure(&self, inode: InodeId, flags: Flags, now: Instant) -> bool {
@@ -372,7 +368,7 @@ impl References {
         if self.untold.first().is_some_and(|(due, _)| now >= *due) {
             self.tell_due(sessions, now);
         }
-        for set in self.vouches.take_changed_sets(sessions, now) {
+        for set in self.vouches.take_changed_sets(now) {
             for inode in self.of_set(set) {
                 self.assess(inode, now);
             }

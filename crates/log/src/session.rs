@@ -6,7 +6,6 @@
 mod borrowed;
 mod connection;
 mod credits;
-mod dozing;
 mod exhaustion;
 mod flow;
 mod gate;
@@ -42,8 +41,6 @@ use sixfold_protocol::{
 
 pub(crate) use self::credits::Class;
 use self::credits::{Credit, Turns};
-pub(crate) use self::dozing::Stake;
-use self::dozing::Use;
 use self::gate::Gate;
 pub(crate) use self::gate::{GateVerdict, Rest, Work};
 pub use self::health::Growth;
@@ -247,8 +244,6 @@ pub(crate) struct Sessions {
     evicted_by: BTreeSet<ServerId>,
     /// By set.
     verdicts: Vec<Verdict>,
-    /// By set.
-    uses: Vec<Use>,
     /// From the first message since this client was last cut off, to the latest.
     in_touch: Range<Instant>,
     /// From the end of this client's last pause, to when it last ran.
@@ -280,7 +275,6 @@ impl Sessions {
             rollbacks: (0..config.sets).map(|_| Rollbacks::default()).collect(),
             evicted_by: BTreeSet::new(),
             verdicts: vec![Verdict::default(); config.sets],
-            uses: vec![Use::default(); config.sets],
             config,
             in_touch: Range::default(),
             running: Range::default(),
@@ -293,7 +287,7 @@ impl Sessions {
         }
     }
 
-    pub(crate) fn servers(&self) -> impl Iterator<Item = ServerId> + Clone + use<> {
+    pub(crate) fn servers(&self) -> impl Iterator<Item = ServerId> + use<> {
         (0..self.sessions.len() as u16).map(ServerId)
     }
 
@@ -329,7 +323,6 @@ impl Sessions {
             self.exhausted_since.resize(sets, None);
             self.rollbacks.resize_with(sets, Rollbacks::default);
             self.verdicts.resize(sets, Verdict::default());
-            self.uses.resize(sets, Use::default());
         }
     }
 

@@ -71,8 +71,6 @@ pub enum Request {
     },
     /// The client counts on no vouch that it has been sent, so a notice need wait only for its sweep.
     EndVouch,
-    /// The client has no open file in this set, and opens none until its next ping, which comes within this time.
-    Doze(Duration),
 }
 
 impl Request {

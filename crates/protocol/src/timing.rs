@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::{SET_SIZE, SetId};
+use crate::SET_SIZE;
 
 /// A wait for servers that may be busy. It grows with their latency, so that work that is only queued is not repeated.
 #[derive(Clone, Copy, Debug)]
@@ -170,14 +170,6 @@ pub const ACTIVITY_REPORT_EVERY: Duration = secs(1);
 pub const PEAK_FADES_IN: Duration = secs(4);
 /// A connection that has been silent this long is closed.
 pub const SILENCE_MAX: Duration = secs(30);
-/// A mount that has not used a set for this long dozes there.
-pub const DOZE_AFTER: Duration = secs(20);
-/// After this time it pings each such server at which it follows a directory, and one of all the rest.
-pub const DOZING_PING_GAP: Duration = secs(1);
-/// How long a dozing holder has to confirm a notice. One that is lost may cost that at two servers in turn.
-pub const DOZING_NOTICE_PATIENCE: Duration = millis(300);
-/// The longest that a server waits for the next ping of a dozing client.
-pub const DOZE_MAX: Duration = secs(3600);
 
 // Laggards.
 
@@ -434,11 +426,6 @@ const _: () = {
     assert!(
         ms(outlasting(LEASE_MAX)) < ms(OPEN_REF_LEASE) && ms(outlasting(OPEN_REF_LEASE)) < ms(SILENCE_MAX)
     );
-    // A dozing client gets round the servers of the largest volume in time, and has given up all that only lingers.
-    assert!((SetId::COUNT_MAX * SET_SIZE) as u128 * (ms(DOZING_PING_GAP) + ms(PING_GAP_MAX)) < ms(DOZE_MAX));
-    assert!(ms(UNUSED_FLAGS_MAX) + ms(PING_GAP_MAX) < ms(DOZE_AFTER));
-    // A dozing follower finds out that a server has lost its references before that server opens a session again.
-    assert!(ms(DOZING_PING_GAP) + ms(PING_GAP_MAX) < ms(LEASE_MAX));
     // A client that pings on time can start a change under its locks, even if only two servers answer it.
     assert!(ms(PING_GAP_MAX) + ms(FORWARD_OVER_AFTER) < ms(surely_within(MISSED_AFTER)));
     // While servers restart in turn, each as soon as the last votes, there are moments at which five can have missed a client.

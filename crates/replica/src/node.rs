@@ -190,7 +190,6 @@ impl ServerState {
             Request::Goodbye => self.forget(link),
             Request::References { serial, references } => self.handle_references(link, serial, references),
             Request::EndVouch => self.sessions.end_vouch(link, self.now),
-            Request::Doze(next_ping_within) => self.sessions.doze(link, next_ping_within),
             Request::HeldAdvisoryLocks(held) => {
                 let added = held.serials.len().saturating_sub(self.sessions.count_advisory_locks(link));
                 if self.charge(link, self.sessions.credential(link), Resource::OpenRefs, added) {

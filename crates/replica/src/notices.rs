@@ -13,9 +13,7 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::InodeReply;
 use sixfold_protocol::reference::{Audiences, Change, Flags, Notice, Notified};
-use sixfold_protocol::timing::{
-    DOZING_NOTICE_PATIENCE, HEEDING_MAX, HELD_UP, NOTICE_PATIENCE, SWEEP_TIME, surely_within,
-};
+use sixfold_protocol::timing::{HEEDING_MAX, HELD_UP, NOTICE_PATIENCE, SWEEP_TIME, surely_within};
 use sixfold_protocol::{InodeId, Instant, OpId, unless_planted};
 
 use crate::Result;
@@ -194,8 +192,7 @@ impl Notices {
             "notice-give-up-while-vouching",
             sent_at
         );
-        let moment = if cx.sessions.is_dozing(link) { DOZING_NOTICE_PATIENCE } else { HELD_UP };
-        if vouch.has_lapsed || self.is_in_debt(cx, link) { deadline } else { deadline.max(sent_at + moment) }
+        if vouch.has_lapsed || self.is_in_debt(cx, link) { deadline } else { deadline.max(sent_at + HELD_UP) }
     }
 
     pub(crate) fn is_in_debt(&self, cx: &Context, link: LinkId) -> bool {

@@ -21,8 +21,8 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{
-    ACTIVITY_REPORT_EVERY, CLIENT_PAUSE_MIN, DOZE_MAX, FAILED_ATTEMPTS_MAX, LEASE_MAX, MISSED_AFTER,
-    OPEN_REF_LEASE, PING_GAP_MAX, SERVER_PAUSE_MIN, SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
+    ACTIVITY_REPORT_EVERY, CLIENT_PAUSE_MIN, FAILED_ATTEMPTS_MAX, LEASE_MAX, MISSED_AFTER, OPEN_REF_LEASE,
+    PING_GAP_MAX, SERVER_PAUSE_MIN, SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, WRITE_QUORUM, unless_planted};
 
@@ -103,8 +103,6 @@ struct Session {
     awaits: Option<Moment>,
     /// The client is the one inside a server that heals and probes, and not that server's home.
     is_healer: bool,
-    /// If the client has begun to [doze](sixfold_protocol::message::Request::Doze) since its last ping, the time to its next.
-    dozes_for: Option<Duration>,
     /// When anything last came from the client. Its pings may be queued behind its own log entries.
     heard_at: Instant,
     /// Its silence until then was not its own fault.
@@ -244,7 +242,6 @@ impl Sessions {
             state,
             awaits,
             is_healer: false,
-            dozes_for: None,
             heard_at,
             excused_at: now,
             was_present: true,
@@ -314,7 +311,6 @@ impl Sessions {
             return false;
         };
         session.note_ping(lease.from, now);
-        session.dozes_for = None;
         if self.references.flags(link, InodeId::counter(self.server.set())).is_empty() {
             session.reported_through = session.pinged_at;
         }
@@ -332,14 +328,6 @@ impl Sessions {
                 && session.ping_stamp < Some(before)
         };
         self.by_link.values_mut().filter(is_meant).for_each(|session| session.expires_at = now);
-    }
-
-    pub(crate) fn doze(&mut self, link: LinkId, time: Duration) {
-        self.by_link.entry(link).and_modify(|session| session.dozes_for = Some(time.min(DOZE_MAX)));
-    }
-
-    pub(crate) fn is_dozing(&self, link: LinkId) -> bool {
-        self.by_link.get(&link).is_some_and(|session| session.dozes_for.is_some())
     }
 
     pub(crate) fn note_healer(&mut self, link: LinkId) {
@@ -402,16 +390,11 @@ impl Sessions {
         let missed = self.by_link.values().filter(|it| now - it.heard_at >= MISSED_AFTER);
         self.inodes_of_silent_clients = missed.map(|it| it.awaited.len()).sum();
         // The clients inside servers open no files.
-        let may_open =
-            |it: &&Session| it.hello.host.is_none() && it.dozes_for.is_none() && it.is_present(now);
-        let openers = self.by_link.values().filter(may_open);
+        let openers = self.by_link.values().filter(|it| it.hello.host.is_none() && it.is_present(now));
         self.reported_through = openers.map(|session| session.reported_through).min().unwrap_or(now);
         self.links(|session| match session.state {
             State::Closed => !session.is_present(now),
-            State::Waiting | State::Open => {
-                now - session.heard_at >= SILENCE_MAX + session.dozes_for.unwrap_or_default()
-                    && !session.is_present(now)
-            }
+            State::Waiting | State::Open => now - session.heard_at >= SILENCE_MAX && !session.is_present(now),
         })
     }
 

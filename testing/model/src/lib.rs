@@ -15,7 +15,6 @@
 //! - [`unrecorded_locks`]: a shared file lock that is taken on four servers keeps a writer out.
 //! - [`pages`]: a mapped file is one memory on all machines, whatever their kernels do meanwhile.
 //! - [`notices`]: a kernel has each change of an open file before anybody is shown that change, or else asks.
-//! - [`dozing`]: a mount that had stopped its pings opens no file that could be deleted without it.
 //! - [`rounds`]: it gets no size that is lost, and no read that passes a write goes behind what it has shown.
 //! - [`holds`]: no append starts from a false end, whoever truncates meanwhile.
 //! - [`behind`]: writes that are answered early are seen by others, land in order, and are never lost unreported.
@@ -27,7 +26,6 @@
 pub mod admission;
 pub mod audit;
 pub mod behind;
-pub mod dozing;
 pub mod entries;
 pub mod forward;
 pub mod holds;

@@ -127,16 +127,6 @@ fn no_writer_gets_past_an_unrecorded_lock_and_every_rule_for_that_is_needed() {
     }
 }
 
-#[test]
-fn no_file_that_a_mount_opens_as_it_wakes_is_deleted_and_every_rule_for_that_is_needed() {
-    use sixfold_model::dozing::Flaw::*;
-    use sixfold_model::dozing::{Dozing, OPEN_FILE_STAYS};
-    holds(Dozing { dozes: 2, flaw: None });
-    for flaw in [DozesWithOpenFile, WakesOnTwo, TakesOldPong] {
-        breaks(Dozing { dozes: 2, flaw: Some(flaw) }, OPEN_FILE_STAYS);
-    }
-}
-
 const ONE_MOUNT: ReadLeases = ReadLeases { mounts: 1, in_flight: 4, faults: Some(2), flaw: None };
 
 #[test]

@@ -14,7 +14,7 @@ use sixfold_protocol::validate::REFERENCES_MAX;
 use sixfold_protocol::{InodeId, Instant, SET_SIZE, ServerId, SetId};
 
 use super::reference::Slots;
-use crate::session::{Sessions, Stake};
+use crate::session::Sessions;
 
 /// How long before the vouches for cached pages end, new ones are asked for.
 const RENEWED_AHEAD: Duration = Duration::from_millis(450);
@@ -34,8 +34,6 @@ struct Set {
     assessed: Slots,
     followers: usize,
     page_holders: usize,
-    /// The users of any flag that a directory does not have merely for being known to the kernel.
-    openers: usize,
     renewed_at: Instant,
 }
 
@@ -63,19 +61,8 @@ impl Vouches {
         self.first_end
     }
 
-    pub(super) fn stake(&self, set: SetId) -> Stake {
-        match self.sets.get(usize::from(set.0)) {
-            Some(Set { openers: 1.., .. }) => Stake::Work,
-            Some(Set { followers: 1.., .. }) => Stake::Directories,
-            _ => Stake::Nothing,
-        }
-    }
-
     pub(super) fn count_users(&mut self, set: SetId, flags: Flags, change: isize) {
-        let Set { followers, page_holders, openers, .. } = self.set(set);
-        if !(Flags::ATTRIBUTES | Flags::PLACE).contains(flags) {
-            *openers = openers.checked_add_signed(change).expect("each user is removed once");
-        }
+        let Set { followers, page_holders, .. } = self.set(set);
         let mut is_first = false;
         for (count, counted) in [(followers, Flags::FOLLOWS), (page_holders, Flags::PAGES)] {
             if flags.intersects(counted) {
@@ -137,10 +124,10 @@ impl Vouches {
     }
 
     /// The sets in which a server has begun or ceased to vouch.
-    pub(super) fn take_changed_sets(&mut self, sessions: &Sessions, now: Instant) -> Vec<SetId> {
+    pub(super) fn take_changed_sets(&mut self, now: Instant) -> Vec<SetId> {
         let mut changed = Vec::new();
         if self.calm_until.is_none_or(|until| now >= until) {
-            for (id, set) in (0..).map(SetId).zip(&mut self.sets).filter(|(id, _)| !sessions.dozes(*id)) {
+            for (id, set) in (0..).map(SetId).zip(&mut self.sets) {
                 let vouching = set.vouching(now);
                 if std::mem::replace(&mut set.assessed, vouching) != vouching {
                     changed.push(id);
@@ -159,9 +146,6 @@ impl Vouches {
         let mut due = Instant(u64::MAX);
         self.first_end = due;
         for (id, set) in (0..).map(SetId).zip(&mut self.sets).filter(|(_, set)| set.followers > 0) {
-            if sessions.dozes(id) {
-                continue;
-            }
             let is_overloaded = sessions.has_overloaded_server(id, now);
             for (server, voucher) in id.servers().zip(&mut set.servers) {
                 voucher.ask_again_if_lapsed(sessions, server, now);

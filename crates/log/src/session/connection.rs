@@ -22,7 +22,6 @@ impl Sessions {
     /// An inode's id can name a new set before this client hears of the set, whose servers seem down until then.
     pub(crate) fn need(&mut self, set: SetId, now: Instant) {
         self.grow(usize::from(set.0) + 1);
-        self.note_use(set, now);
         if self[set.server(0)].state == State::Unused {
             set.servers().for_each(|server| self.connect(server, now));
             // A first connection gets as long as an open one, before its server counts as down.
@@ -94,10 +93,6 @@ impl Sessions {
                 return Some(reply);
             }
             Reply::Renewal(renewal) => self.handle_renewal(server, renewal, now),
-            Reply::Inode(_, InodeReply::Notice(..) | InodeReply::Dropped) => {
-                self.note_use(server.set(), now);
-                return Some(reply);
-            }
             Reply::Inode(..) | Reply::Answer(..) | Reply::Referenced(_) => return Some(reply),
             Reply::Welcome => {
                 (session.state, session.rejected) = (State::Open, None);
@@ -142,7 +137,6 @@ impl Sessions {
                 session.window.adjust(&session.latency);
                 self.note_load(server, queue, now);
                 self.measure_link(server, lease.from);
-                self.finish_waking(server.set());
                 if is_spike {
                     self.ping(server, now);
                 }
@@ -227,7 +221,6 @@ impl Sessions {
     pub(crate) fn handle_lost(&mut self, server: ServerId, now: Instant) {
         if self[server].state == State::Open {
             tracing::warn!(%server, "lost the session with a server");
-            self.note_use(server.set(), now);
         }
         let session = self.get(server);
         if session.state == State::Opening {

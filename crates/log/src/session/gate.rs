@@ -126,10 +126,6 @@ impl Gate {
         }
     }
 
-    pub(super) fn is_in_use(&self) -> bool {
-        self.taken > 0 || self.has_waiting()
-    }
-
     pub(super) fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }

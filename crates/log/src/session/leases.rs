@@ -74,14 +74,10 @@ impl Sessions {
             self.send(home, Request::RenewReadLeases(now));
         }
         unless_planted!(now < self[home].read_leases_until, "lease-04-read-past-the-deadline", true)
-            && self.is_awake(home.set())
     }
 
     /// The lease to ask of one server. A client that could not hear a recall asks for no more than it has asked for already.
     pub(super) fn lease_from(&self, server: ServerId, now: Instant) -> Duration {
-        if self.dozes(server.set()) {
-            return Duration::ZERO;
-        }
         let since = self[server].unanswered_since().filter(|_| self.is_host_deaf(now));
         self.lease(now).saturating_sub(now - since.unwrap_or(now))
     }

@@ -152,7 +152,7 @@ impl Sessions {
 
     /// Sends the usual ping. If a mount's last one is unanswered and may be in a queue, it only gives a sign of life, which
     /// keeps its open files and needs no answer. The pings of a large crowd could otherwise keep an overload going by themselves.
-    pub(super) fn keep_alive(&mut self, server: ServerId, now: Instant) {
+    pub(crate) fn keep_alive(&mut self, server: ServerId, now: Instant) {
         let Session { pinged_at, arrived_through, clocks, .. } = self[server];
         let is_unanswered = pinged_at > arrived_through && now - pinged_at < PING_SKIPPED_WITHIN;
         let may_be_queued = clocks.is_none() || self[server].was_overloaded(now);

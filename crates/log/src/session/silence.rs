@@ -49,7 +49,6 @@ impl Sessions {
         if matches!(self[server].state, State::Opening | State::Open) {
             let lease = Lease { from: now, lasts: self.lease_from(server, now) };
             self.act(Action::Send(server, Request::Ping(lease)));
-            self.renew_doze(server);
             self.get(server).liveness.note_ping(now);
             if is_planted!("lease-10-renew-while-idle") && self[server].read_leases_until > Instant(0) {
                 self.send(server, Request::RenewReadLeases(now));

@@ -57,7 +57,6 @@ impl Validator {
             Request::Ping(asked) => lease(asked),
             Request::Goodbye
             | Request::EndVouch
-            | Request::Doze(_)
             | Request::RenewReadLeases(_)
             | Request::Stints { slot: _, back_from: _ } => Ok(()),
             Request::References { serial: _, references } => {

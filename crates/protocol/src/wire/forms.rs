@@ -28,7 +28,7 @@ crate::encoded! {
 forms! {
     enum Request for message::Request {
         0 Hello(0 hello: Hello), 1 Ping(0 lease: Lease), 2 Goodbye,
-        14 References { 0 serial: Option<u64>, 1 references: Vec<(InodeId, Flags)> }, 15 EndVouch, 140 Doze(0 next_ping_within: Duration),
+        14 References { 0 serial: Option<u64>, 1 references: Vec<(InodeId, Flags)> }, 15 EndVouch,
         4 Inode(0 inode: InodeId, 1 request: InodeRequest), 5 Query(0 serial: u64, 1 query: Query),
         6 HeldAdvisoryLocks(0 held_advisory_locks: HeldAdvisoryLocks), 7 RenewReadLeases(0 from: Instant),
         8 BulkFetch(0 fetch: BulkFetch), 9 Surrender(0 server: ServerId, 1 surrender: Surrender),

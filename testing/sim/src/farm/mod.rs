@@ -9,7 +9,6 @@ mod blackouts;
 mod catching_up;
 mod contended_names;
 mod disputes;
-mod dozing;
 mod errands;
 mod everyday;
 mod failover;

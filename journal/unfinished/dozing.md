@@ -1,6 +1,9 @@
-# A mount dozes at the sets that it does not use
+# A mount that dozes at the sets that it does not use
 
-Status: current.
+Status: not in the product. It was built and taken out again, and is kept as [a patch](dozing.patch). The rest of this page describes that patch.
+
+Once it was exact it missed its figure, since a set with a followed directory still got half of the pings. It also cost the first call after a rest a round trip, which two tests of round trips forbid or count.
+Try it again once a mount can make its kernel forget the directories that no process uses.
 
 ## The problem
 
@@ -15,7 +18,7 @@ To connect only on first use does not cure that. A mount follows each directory 
 | Longer vouches for idle mounts | A dead mount would hold a `chmod` or a move up for as long. Not built |
 | Ping only three servers of each set | Halves the cost, which still grows with the servers. Not built |
 | Say goodbye to a set that is not used | `getcwd` would be stale after another machine's move, and each directory would have to be read again. Not built |
-| **Keep the connections and the references, and thin out the pings** | Built, in [dozing.rs](../../crates/log/src/session/dozing.rs) |
+| **Keep the connections and the references, and thin out the pings** | Built, in `session/dozing.rs` |
 
 The last rests on what a ping is for. A lease may lapse and be revived. A vouch lets a holder know when to make its kernel ask, and for a directory there is no way to do that in any case:
 what keeps `getcwd` right is that the server waits for the holder's confirmation. So only open files need frequent pings.
@@ -28,7 +31,7 @@ With four such machines in a set, `getcwd` missed a move until the next ping. A 
 1. A mount dozes at a set after 20 s with no call, notice or open file there, if all six servers answer and it holds no file lock anywhere. It tells them so, and gives up its leases.
 2. Every 1.3 s it then pings each server of a set in which it follows a directory, and one of all the others in turn. A lost connection, a notice or any use wakes the set.
 3. A server waits 0.3 s for a dozing holder to confirm a notice, and deletes files without waiting for its pings.
-4. So a mount that wakes reads nothing from the set until four servers have answered a ping. [The model](../../testing/model/src/dozing.rs) loses an open file without that.
+4. So a mount that wakes reads nothing from the set until four servers have answered a ping. Its model loses an open file without that.
 
 ## What it gains
 

@@ -236,7 +236,7 @@ impl Client {
     }
 
     /// Answers a read if the cache alone can.
-    fn apply_at_once<O: Operation>(&self, inode: InodeId, op: O) -> Option<Result<O::Output>> {
+    pub(crate) fn apply_at_once<O: Operation>(&self, inode: InodeId, op: O) -> Option<Result<O::Output>> {
         self.leader.read_at_once(inode, &self.request(op)).map(TryInto::try_into)
     }
 

@@ -19,7 +19,7 @@ use crate::inode::InodeState;
 use crate::item::entry_key;
 use crate::ops::{Hold, LOCKED_MAX, Made, Op, Output, Peek, Request, RunErrand, StatAccess};
 use crate::permission::Check;
-use crate::{Client, Conflict, Error, Result, Rights};
+use crate::{Client, Conflict, Error, Locking, Result, Rights};
 
 const HANDED_BACK: Error = Error::Conflict(Conflict::HandedBack);
 
@@ -27,8 +27,11 @@ const HANDED_BACK: Error = Error::Conflict(Conflict::HandedBack);
 const LEFT_TO_HOME_FOR: Duration = Duration::from_secs(60);
 
 /// Whether others want a name that this client has just looked up. A home leases no name that another client has lately changed.
+/// One that has not leased the permissions either has probably just got the lock back, which says nothing of the name.
 pub(super) fn is_contended(client: &Client, (dir, name): &Place) -> bool {
-    !client.would_lead(*dir) && !client.has_item(*dir, &entry_key(name))
+    !client.would_lead(*dir)
+        && !client.has_item(*dir, &entry_key(name))
+        && (client.locking() != Locking::Home || client.apply_at_once(*dir, StatAccess).is_some())
 }
 
 /// Whether this client has been too slow in `dir`, and leads none of the `dirs` of a change. It then goes on leaving `dir` to its home.

@@ -2,8 +2,8 @@
 
 use serde::Deserialize;
 use sixfold_log::Properties;
+use sixfold_protocol::InodeId;
 use sixfold_protocol::read_lease::Part;
-use sixfold_protocol::{InodeId, unless_planted};
 
 use super::{Edit, Op, Operation, Step, View};
 use crate::Error;
@@ -53,10 +53,7 @@ impl Operation for SetSeal {
         if seal <= attrs.seal {
             return Ok(());
         }
-        unless_planted!(
-            inode.wait_under_pause(|edit| edit.name().is_some())?,
-            "seal-past-a-rename-under-way"
-        );
+        inode.wait_under_pause(|edit| edit.name().is_some())?;
         inode.wait_for_intents(Edit::changes_pointers)?;
         if attrs.kind == Kind::File && (inode.state().page_holder.is_some() || inode.state().is_locked()) {
             return Err(Error::InUse.into());

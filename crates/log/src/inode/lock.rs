@@ -50,6 +50,8 @@ struct Term {
     handoff: Handoff,
     /// The grants that took part in the term's last recovery.
     recovered_under: Members,
+    /// The highest `seq` that the term had used before that.
+    seq_used: u64,
 }
 
 enum Phase {
@@ -124,6 +126,7 @@ impl Lock {
             phase: Phase::Asking(Asking::default()),
             handoff: Handoff::default(),
             recovered_under: Members::default(),
+            seq_used: 0,
         }));
     }
 
@@ -253,9 +256,13 @@ impl Lock {
         progress
     }
 
-    pub(super) fn begin_recovery(&mut self, cx: &mut Context) -> Result<(), Failed> {
+    /// `latest` is the last version that this client has sent or seen.
+    pub(super) fn begin_recovery(&mut self, cx: &mut Context, latest: Version) -> Result<(), Failed> {
         let term = self.term.as_deref_mut().expect("only a lock term can call for a recovery");
-        let recovery = Recovery::begin(cx, self.inode, &term.grants)?;
+        if latest.term == term.grants.term() {
+            term.seq_used = term.seq_used.max(latest.seq);
+        }
+        let recovery = Recovery::begin(cx, self.inode, &term.grants, term.seq_used)?;
         (term.recovered_under, term.phase) = (recovery.members(), Phase::Recovering(recovery));
         Ok(())
     }

@@ -19,6 +19,8 @@ use crate::slow::Wait;
 
 pub(super) struct Recovery {
     epoch: u64,
+    /// The highest `seq` of this term. Even if that entry is dropped, no other may get its [stripe version](Version::stripe_version).
+    seq_used: u64,
     members: Members,
     /// The promises so far. `None` once the recovery entry has been sent.
     promises: Option<Box<Promises>>,
@@ -32,7 +34,12 @@ pub(super) struct Recovery {
 
 impl Recovery {
     /// Asks for promises, in an epoch above any that the grants show.
-    pub(super) fn begin(cx: &mut Context, inode: InodeId, grants: &Grants) -> Result<Self, Failed> {
+    pub(super) fn begin(
+        cx: &mut Context,
+        inode: InodeId,
+        grants: &Grants,
+        seq_used: u64,
+    ) -> Result<Self, Failed> {
         assert_eq!(grants.mode(), Mode::Exclusive, "a recovery must fence readers too");
         let epochs = grants.held().map(|(_, held)| held.state.promised.max(held.state.last.epoch));
         let epoch = epochs.fold(grants.start().epoch, u64::max).saturating_add(1);
@@ -51,6 +58,7 @@ impl Recovery {
         }
         Ok(Self {
             epoch,
+            seq_used,
             members,
             promises: Some(Box::default()),
             has_refused: [false; SET_SIZE],
@@ -131,7 +139,8 @@ impl Recovery {
         tracing::debug!(%inode, ?base, ?tip, adopted, drops, "recovering");
 
         (self.promises, self.sent_at) = (None, cx.now);
-        let seq = tip.seq.max(base.seq).saturating_add(1);
+        let seq_used = unless_planted!(self.seq_used, "behind-use-a-dropped-seq-again", 0);
+        let seq = tip.seq.max(base.seq).max(seq_used).saturating_add(1);
         let version = Version { epoch: self.epoch, seq, term: grants.term() };
         let (members, metadata) = (self.members, batch.metadata.clone());
         cx.sessions.send_entry(

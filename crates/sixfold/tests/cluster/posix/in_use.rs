@@ -896,8 +896,10 @@ fn the_kernel_forgets_the_directories_of_a_large_walk_but_not_one_that_is_in_use
     if !may_switch_user() {
         return;
     }
-    let cluster = cluster("mkdir unused used {0..15}; touch unused/file");
-    let (top, held) = (File::open(cluster.path(0, "")).unwrap(), hold(&cluster.path(0, "used")));
+    let cluster = cluster("mkdir unused used {0..15}; chmod 777 {0..15}; touch unused/file");
+    // On such a mount a handle opens only what the kernel still knows.
+    let mount = ExtraMount::start(&cluster, &["--root-squash"]);
+    let (top, held) = (File::open(&mount.path).unwrap(), hold(&mount.path.join("used")));
     let [unused, used] = [c"unused", c"used"].map(|name| {
         let (mut handle, mut mount) = ([12_u32, 0, 0, 0, 0], 0);
         // SAFETY: the handle has room for the 12 bytes that it offers.
@@ -926,7 +928,7 @@ fn the_kernel_forgets_the_directories_of_a_large_walk_but_not_one_that_is_in_use
     };
     assert!(is_known(unused));
     together(16, |dir| {
-        (0..520).for_each(|name| fs::create_dir(cluster.path(0, &format!("{dir}/{name}"))).unwrap())
+        (0..520).for_each(|name| fs::create_dir(mount.path.join(format!("{dir}/{name}"))).unwrap())
     });
     eventually("the kernel forgets", || !is_known(unused));
     assert!(is_known(used) && shown_path(&held).ends_with("used"));

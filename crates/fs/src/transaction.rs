@@ -239,8 +239,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     let (mut holds, mut turn) = (Holds::new(client), lessons.await_turn(client).await?);
     let mut are_hints = hints.is_some() && !names.is_empty();
     let mut entries = if let Some(hints) = hints { hints } else { look_up().await? };
-    if stamina == Stamina::UnlessContended && names.last().is_some_and(|it| errand::is_contended(client, it))
-    {
+    if stamina == Stamina::UnlessContended && errand::has_rivals(client, names, &entries) {
         let hints = &client.coordinator().hints;
         names
             .iter()

@@ -16,7 +16,7 @@ use super::abandoned::show;
 use super::{Change, Lessons, Place, Stamina, attempt_until_done};
 use crate::identity::Permissions;
 use crate::inode::InodeState;
-use crate::item::entry_key;
+use crate::item::{DirEntry, entry_key};
 use crate::ops::{Hold, LOCKED_MAX, Made, Op, Output, Peek, Request, RunErrand, StatAccess};
 use crate::permission::Check;
 use crate::{Client, Conflict, Error, Locking, Result, Rights};
@@ -32,6 +32,14 @@ pub(super) fn is_contended(client: &Client, (dir, name): &Place) -> bool {
     !client.would_lead(*dir)
         && !client.has_item(*dir, &entry_key(name))
         && (client.locking() != Locking::Home || client.apply_at_once(*dir, StatAccess).is_some())
+}
+
+/// The same for a rename whose `names` lead to these `entries`. An eager client has no leases to go by, but may have met a crowd
+/// at the source. Those others are then probably replacing the same name.
+pub(super) fn has_rivals(client: &Client, names: &[Place], entries: &[Option<DirEntry>]) -> bool {
+    let ([(source, _), target], [_, victim]) = (names, entries) else { return false };
+    let has_met_crowd = client.locking() == Locking::Eager && !client.would_lead(*source);
+    is_contended(client, target) || has_met_crowd && victim.is_some() && client.turn_to_home(target.0)
 }
 
 /// Whether this client has been too slow in `dir`, and leads none of the `dirs` of a change. It then goes on leaving `dir` to its home.

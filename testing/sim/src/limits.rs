@@ -43,17 +43,20 @@ fn a_move_into_a_deep_tree_commits_over_a_slow_network() {
     assert_eq!(farm.wait(rename, 1000 * SECOND), Some(Ok(())));
 }
 
-/// Another client keeps raising the decider's abort watermark.
+/// Another client keeps raising the decider's abort watermark, several times in each round trip.
 #[test]
 fn a_call_whose_every_attempt_is_aborted_ends_at_its_deadline() {
     let mut farm = Farm::slower_with(0, |plan| Plan { network_micros: 20_000, ..plan });
     let [mount, rival] = [(); 2].map(|()| farm.idle_mount());
     let target = farm.create(mount, ROOT, "target", new(Kind::Directory));
     farm.create(mount, ROOT, "moved", new(Kind::Directory));
-    let _aborts = farm.start(rival, async move |client| {
-        let decider = Decider { inode: target, role: Role::Directory, seen: u64::MAX };
-        let question = HasVoted { tx: client.new_id(), slot: 0, decider, asker: ROOT };
-        while client.apply(target, Decide(question)).await.is_ok() {}
+    let _aborts = [(); 4].map(|()| {
+        farm.pass(SECOND / 50);
+        farm.start(rival, async move |client| {
+            let decider = Decider { inode: target, role: Role::Directory, seen: u64::MAX };
+            let question = HasVoted { tx: client.new_id(), slot: 0, decider, asker: ROOT };
+            while client.apply(target, Decide(question)).await.is_ok() {}
+        })
     });
     farm.pass(SECOND);
     let rename = farm.start(mount, async move |client| {

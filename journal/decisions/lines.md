@@ -38,6 +38,10 @@ Two hazards showed while we designed it.
 We first had a home tell its callers that a directory was crowded, so that all its changes became errands, as the plan wanted. We dropped that before it ran.
 On separate machines a round that needs five servers took 15 to 20 ms, and a plain round trip 5. An errand's create or unlink is one such round more than its mount's, and its rename is none fewer.
 So only a contended **name** is worth an errand. The lookup before a change already tells: a home leases no name that another client has changed in the last second. That needs no message.
+A home that has just got its lock back leases nothing at all, and at first that made every change an errand too. So the mount must have a lease on the directory's permissions.
+
+An eager client has no leases to go by. Twenty of them each queued for two directories' locks to make a try that was sure to lose, and errands had become so quick that up to 99 passed one, where a test allows 80.
+Now one that loses a directory's lock after a mere lookup turns to the home, and one that has met a crowd at its source sends an errand at once. The first rule alone gave 96 and 66 in two builds, and both gave 58 to 75 on four seeds.
 
 Forty mounts 2 ms apart took turns under one lock file in the simulator, four seeds each. So a removal is first tried by its mount.
 
@@ -57,7 +61,7 @@ In a virtual machine a home's own reads each wait for a pong, in case its clock 
 
 ## Figures
 
-These are from the simulator, one seed each, whose servers take no time over a message. `farm/errands.rs` has the loads.
+These are from the simulator, one seed each, whose servers take no time over a message. `farm/errands.rs` has the loads, though its far ones now have half as many mounts for their 600 programs.
 
 | One name | Before | The line and the choice of errands | With lookups that pass |
 |---|---|---|---|
@@ -70,7 +74,13 @@ These are from the simulator, one seed each, whose servers take no time over a m
 
 The far loads are bound by a directory's room for 256 attempts, each of which takes a third of a second there. None of their attempts was repeated, also after a home had stood still for 2 s.
 
+With the other changes of the same release, the 40 mounts make 1,408 a second. A publish across sets, with its lookups, its write and its victim's deletion, is then 14.4 round trips, 11.1 entries and 284 messages.
+
+On real processes we could measure only while the machine was heavily overloaded, so we give no times.
+
 ## Not reached
+
+- **`crates/fs` has grown,** by about 200 lines. Holds and rehearsals are still needed for sources, exchanges and refusals.
 
 - **A read of such a name is not one round trip.** Its file lives with the drafts, at another home.
 - **The lookup of a rename's target stays.** To answer it without asking would be a new trick on the kernel.

@@ -102,6 +102,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [quotas](decisions/quotas.md) | A quota is a number in each inode, and the stores count | current |
 | [read-leases](decisions/read-leases.md) | Read leases | current |
 | [readers-locks](decisions/readers-locks.md) | File locks for a read-only credential | current |
+| [rebuilds](decisions/rebuilds.md) | Rebuilds take as much as leaves the farm alone | current |
 | [receipts](decisions/receipts.md) | Receipts | current |
 | [refusing-rings](decisions/refusing-rings.md) | Refusing rings, and the other calls that the mount cannot see | current |
 | [relays](decisions/relays.md) | A home runs one step in its caller's name, and relays the others | current |

@@ -34,7 +34,7 @@ The one exception is a rebuild that has no room otherwise.
 - The store's random test runs each seed with two drives too, under power cuts, and demands all their room back.
 - `sixfold-sim --runs drives` hangs, kills, fills, unmounts, drains, loses and rolls back drives among its other faults.
 
-**No speed has been measured,** on capped drives or on any others. [What is left](../unfinished/drives.md) has the next steps.
+[The entry on rebuilds](rebuilds.md) has the first speeds, and [what is left](../unfinished/drives.md) the next steps.
 
 ## What it costs
 

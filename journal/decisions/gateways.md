@@ -16,4 +16,4 @@ them apart, which files from before format 10 lack. They now begin at random.
 
 A handle passes by the directories above its file. So a mount of a subfolder follows the file's pointers up to its top, and a mount that squashes root answers none.
 
-**What is left.** A file in a snapshot has a number that is mixed from its era and its id, and cannot be taken apart. Its handle ends with the kernel's cache.
+**What is left.** A file in a snapshot has a number that is mixed from its era and its id, and cannot be taken apart. Its handle ends with the kernel's cache. So does that of a sealed file, which gave `ESTALE` on a mount that had not looked it up.

@@ -16,8 +16,8 @@ use super::{FarVotes, Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
 use crate::ops::{
-    Conditions, Decide, Edit, HasIntent, HasVoted, Made, Move, Outcome, RecallLeases, Resolve, ResolveNow,
-    SetName, Touch, Unlink, Vote,
+    Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Made, Move, Outcome, RecallLeases, Resolve,
+    ResolveNow, SetName, Touch, Unlink, Vote,
 };
 use crate::pointer::Pointer;
 use crate::{Client, Conflict, Error, Locking, LogError, Result, placement};
@@ -323,7 +323,10 @@ impl<'a> Attempt<'a> {
                 && client.is_writable(dir.set())
         });
         if let Some((new, Role::NewInode)) = second {
-            self.term = client.numbers().lock_term(client, new).await?;
+            self.term = match client.is_ours(new) {
+                true => client.term(new),
+                false => client.apply(new, LockTerm).await?,
+            };
             second = second.filter(|_| self.term.is_some());
         }
         let decider = |(inode, role)| {

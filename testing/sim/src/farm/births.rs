@@ -1,4 +1,4 @@
-//! The short cuts of a new file: its lock is taken ahead, and its creator keeps a lease from the birth on.
+//! The short cut of a new file: its creator keeps a lease from the birth on.
 
 use std::sync::mpsc;
 
@@ -12,7 +12,7 @@ use crate::harness::{ROOT, new};
 
 const PLAIN: u16 = 0o644;
 
-/// A farm whose first mount has made a file already, and so has an id that is locked ahead.
+/// A farm whose first mount has made a file already.
 fn warm_farm(seed: u64) -> (Farm, [NodeId; 2]) {
     let mut farm = Farm::new(seed);
     let [creator, other] = farm.mounts(2)[..] else { unreachable!() };
@@ -99,7 +99,7 @@ fn a_creator_that_takes_the_lock_from_a_dead_home_builds_on_the_log_and_not_on_i
 }
 
 #[test]
-fn a_create_does_without_a_lock_that_was_taken_ahead_and_lost() {
+fn a_create_does_without_its_directorys_dead_home() {
     let (mut farm, [creator, other]) = warm_farm(0);
     farm.world.stop(home_of(ROOT), Stop::Crash);
     let file = farm.create(creator, ROOT, "second", new(Kind::File));

@@ -27,12 +27,12 @@ enum Change {
 }
 
 /// The syncs in series, round trips and requests before the call returns, and its log entries, however late. Those leave out
-/// the entry with which garbage collection deletes a victim. One request of a create is for the next file's lock.
+/// the entry with which garbage collection deletes a victim.
 type Counts = [usize; 4];
 
 /// The counts with the locks at the homes, and with all of them at the caller.
 const BUDGETS: [(Change, Counts, Counts); 10] = [
-    (Change::Create, [1, 1, 3, 4], [1, 1, 18, 4]),
+    (Change::Create, [1, 2, 3, 4], [1, 1, 18, 4]),
     (Change::Mkdir, [1, 2, 13, 4], [1, 2, 24, 4]),
     (Change::Link, [2, 3, 4, 3], [2, 2, 12, 3]),
     (Change::Unlink, [1, 1, 2, 4], [1, 1, 12, 4]),
@@ -46,7 +46,7 @@ const BUDGETS: [(Change, Counts, Counts); 10] = [
 
 /// The counts in a crowded directory, whose home drives the change, and the requests between homes.
 const ERRAND_BUDGETS: [(Change, Counts, u64); 10] = [
-    (Change::Create, [2, 1, 2, 3], 0),
+    (Change::Create, [2, 1, 1, 3], 0),
     (Change::Mkdir, [3, 1, 1, 3], 2),
     (Change::Link, [2, 2, 2, 3], 0),
     (Change::Unlink, [2, 1, 1, 3], 0),

@@ -1,12 +1,14 @@
 //! Writes that are answered before they are saved, as readers and snapshots see them while nodes fail.
 
-use std::sync::{Arc, Mutex};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, mpsc};
 
 use fastrand::Rng;
 use sixfold_fs::Error;
 use sixfold_fs::behind::{SAVE_EVERY, Writer};
 use sixfold_fs::ops::SetWriteBehind;
 use sixfold_fs::snapshots::{self, Reader};
+use sixfold_protocol::message::{InodeRequest, Request};
 
 use super::*;
 use crate::Verdict;
@@ -213,6 +215,33 @@ fn an_early_write_never_lands_over_a_later_one_and_its_loss_sticks() {
         let found = farm.call(rival, async move |client| client.read(file, 0, 100).await).0;
         assert_eq!(found, vec![2 + u8::from(rival_writes); 10]);
     }
+}
+
+#[test]
+fn a_run_keeps_its_lock_through_a_stall_and_uses_no_stripe_version_twice() {
+    on_cases(10, |seed| {
+        let mut farm = Farm::new(seed);
+        let file = farm.make_file_behind();
+        let (writer, reader) = (write_early(&mut farm, file), farm.mount());
+        let (versions, sent) = mpsc::channel();
+        // No server gets an entry until the recovery, which therefore drops them all.
+        farm.world.tamper(writer, move |request| {
+            if let Request::Inode(inode, InodeRequest::Append { entry, .. }) = request {
+                _ = versions.send(entry.version);
+                if entry.version.epoch == 0 {
+                    *request = Request::Inode(*inode, InodeRequest::CatchUp);
+                }
+            }
+        });
+        for piece in 3..6 {
+            farm.pass(SAVE_EVERY + MILLISECOND);
+            assert!(farm.call(writer, async move |client| write(&client, file, 0, vec![piece; 10]).await).0);
+        }
+        let found = farm.attempt(reader, async move |client| client.read(file, 0, 100).await)?;
+        let sent = BTreeSet::from_iter(sent.try_iter());
+        let is_reused = BTreeSet::from_iter(sent.iter().map(|it| it.stripe_version())).len() < sent.len();
+        if found == vec![5; 10] && !is_reused { Ok(()) } else { Err(format!("{sent:?} have left {found:?}")) }
+    });
 }
 
 #[test]

@@ -26,6 +26,7 @@ So each names a count that the file stores. One number gives both the order and 
 
 - **"An error sticks until it is reported" is too weak.** A child that exits closes its copy of the descriptor, and would take the report. The writer would then go on behind a gap. So a loss lasts as long as the open file.
 - **Keeping the lock on a recall is not enough.** A leader whose entry stalls gives up the lock and takes it afresh, and a reader gets in between. One failed server can cause that. A run now recovers within its term.
+- **That recovery gave two contents one stripe version,** which is a term and a number, with no epoch. It used the numbers of dropped entries again. A review found this, and no random fault had. It now skips them, and a staged stall checks both rules.
 - **The mount's own notices lower its kernel's size.** A file that is open with `O_RDWR` hears of each of its own commits, with a size that later writes have long passed. Such a notice now has the end of the unsaved writes.
 
 - **A file that is open with `O_RDWR` never got its lock.** A home advises none while writes need notices, and such a file's own growth does. The first tests of visibility passed only because every write was strict. The advice now comes if the writer is the only holder.

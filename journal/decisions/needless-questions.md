@@ -4,7 +4,7 @@ Status: current.
 
 ## The problem
 
-With 40 mounts 2 ms from their servers, a hot write's p99 in `bench peak` was fifty times the floor's, on a machine with cores to spare. The write itself took two round trips.
+With 40 mounts 2 ms from their servers, a hot write's p99 in `bench peak` was fifty times the floor's. The write itself took two round trips.
 [A trace](needless-questions-trace.patch) joined each operation of the generator with its FUSE requests, and those with the calls that left the mount.
 The slowest 2% of hot writes had spent 2% of their time on themselves. They waited for their own thread's publishes (51%), library reads (23%), other hot writes (11%) and published reads (10%).
 
@@ -31,6 +31,36 @@ A lookup also looks at its caller once, where it looked up to three times.
 Five servers have the entry by then, so no recovery drops it. Every other call, the author's own reads too, still waits for the notice. Nor can a later answer overtake the notice, since only the entries of the notice under way are answered.
 
 **The stand-in.** The kernel checks a rename's victim only for its kind, and in a sticky directory for its owner. So a file that this kernel does not have gets a node of its own with made-up attributes, which no later lookup is given.
+
+## Figures
+
+The builds took turns on 32 cores that ran nothing else, with `bench peak --clients 40 --round-trip 2000`. They differ only in these changes and in [the cure for a new log](../bugs/mount/new-log-stalls-appenders.md).
+Times are in ms, and every answer passed its check. The host held the last run up for far longer than the others.
+
+| | Before | After |
+|---|---|---|
+| A publish by itself, mean | 193; 210; 154 | 88; 116; 123 |
+| A create in a spool by itself | 84; 95; 79 | 44; 56; 56 |
+| A library read by itself | 17.0; 18.8; 16.4 | 13.2; 15.7; 16.0 |
+| A hot write's p50 | 160; 361; 93 | 19; 65; 64 |
+| **Its p99** | 1,351; 1,745; 1,040 | 621; 944; 868 |
+| The floor's p99 | 15; 14; 48 | 13; 30; 14 |
+| The mounts' µs for an operation | 1,707; 1,709; 1,686 | 1,672; 1,705; 1,724 |
+| `lone` on loopback: an append's p50 | 1.50; 1.60; 1.59 | 1.27; 1.38; 1.44 |
+| Its write | 1.05; 1.12; 1.12 | 1.10; 1.16; 1.23 |
+| Its open, write and close | 1.48; 1.57; 1.56 | 1.56; 1.65; 1.76 |
+| `log`: appends a second | 2,443; 2,338; 2,387 | 2,426; 2,485; 2,378 |
+
+The later build had the trace compiled in and switched off, which still boxes each task once more and reads the clock. That may be the lone write's 4%, but we did not check.
+
+## Why the p99 is still fifty times the floor's
+
+**We had taken that machine for one with cores to spare, and it has none.** An operation costs 1.7 ms of the mounts, 1.35 of the servers and 0.75 of the generator. That is 23 cores at the mean rate, and a burst has 2.5 times that rate.
+So each burst of half a second leaves a backlog of about as long again, whatever the round trips. Even a lookup that needs one round trip of 2 ms took 4.7 on average, and a hot write 13.
+The floor sends a fraction of the packets and crosses no FUSE, so it never fills the machine. To meet the figure there, an operation must cost under 2.1 ms in all.
+
+A mount's share has no single cause. On a full machine its reader of requests took 42%, the network's thread 35%, the looks at `/proc` 16%, and the two threads of a raise 5%.
+Half of all that is in user space, where no function has 3%.
 
 ## What it costs
 

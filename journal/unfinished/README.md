@@ -9,6 +9,6 @@ Other simulated tests do the same: four small fixes turned three red, of which t
 
 ## Patches
 
-[Cures for three stalls](2-stalls.patch.xz) of shared files have their [entries](entries). The one for a limping mount lets an append's position be wrong where it used to wait, which is the worse outcome. The test of rival truncations failed twice on full cores.
+[Cures for two stalls](2-stalls.patch.xz) of shared files have their [entries](entries). The one for a limping mount lets an append's position be wrong where it used to wait, which is the worse outcome. The test of rival truncations failed twice on full cores.
 
 [Disputes and damaged stores](disputes-and-damaged-stores.md) and [dozing mounts](dozing.md) have their own pages. The entries that tried the other patches link to them.

@@ -38,7 +38,7 @@ The slowest writer did 0.95 to 0.97 of the mean in all of them.
 - **1** is the gain of the reads. The followers used to fall behind their schedule. It costs each small write one list, and keeps up to 32 KiB for it until the commit.
 - **3** saves the mounts about a tenth. It was not run without 1, which changes only the home.
 - **2** showed nothing here, not even fewer messages. The generator keeps each file open, so nothing lingers. But its other opens should have become free, and probably were not recognized,
-  since that build knew only `openat`. We did not confirm that. In the simulator the 14 round trips fell below 4.4, and on real mounts an `open`, an append and a `close` are one request.
+  since that build knew only `openat`. [A trace](needless-questions.md) has since confirmed that. In the simulator the 14 round trips fell below 4.4, and on real mounts an `open`, an append and a `close` are one request.
   A writer that falls silent just after its `close` holds one append up, as it did before.
 - **`peak` gained nothing, and two of its three runs were worse.** Its p99 followed the host's waits, so these runs cannot show a small loss either.
 

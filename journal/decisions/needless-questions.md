@@ -62,6 +62,10 @@ The floor sends a fraction of the packets and crosses no FUSE, so it never fills
 A mount's share has no single cause. On a full machine its reader of requests took 42%, the network's thread 35%, the looks at `/proc` 16%, and the two threads of a raise 5%.
 Half of all that is in user space, where no function has 3%.
 
+**The bench's own delay was part of it.** Four queues carried every packet, each with one thread to read and one to write, and each packet woke the reader at its sender's cost. That took 23 µs a packet on a full machine.
+One thread for each of eight queues now takes turns with short sleeps. On a full machine, the floor's hot read then took 5.2 and 4.5 ms by itself, where it had taken 12.0 and 8.8. Some of that is only the larger share of the cores.
+The figures above are from before that change.
+
 ## What it costs
 
 - A file that was hot within the last 10 s, and is now quiet, takes three round trips to open and read where it took one. The next time it is leased.

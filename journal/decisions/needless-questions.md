@@ -25,6 +25,9 @@ Each figure is the round trips that the change saves in one operation, by the tr
 | A rename's source needs only permissions, which its creator has leased | 0.9 | | | |
 | A target that the kernel did not have gets a stand-in, which also answers the kernel's second lookup | 2.2 | | | |
 
+In all, the calls that leave the mount fell from 18.5 to about 11.5 in a publish, from 7.4 to 4.5 in a published read, from 1.56 to 1.1 in a library read, and from 1.26 to 1.02 in a hot write.
+The changes were built together, so the table divides that gain by which calls vanished, and not by separate runs.
+
 A lookup also looks at its caller once, where it looked up to three times.
 
 **The early answer.** The notice to an author exists because another machine could be shown the size before the writer has woken. The writer itself has no use for it: its kernel has the size when the call returns.
@@ -71,6 +74,11 @@ The figures above are from before that change.
 - A file that was hot within the last 10 s, and is now quiet, takes three round trips to open and read where it took one. The next time it is leased.
 - A create with `O_RDWR` that never writes sends 18 messages for nothing. So does the read of a leasable file under a name that has just changed.
 - Each file that a home makes has a second lease, which its deletion recalls.
+
+## Checks
+
+Three mounts replaced one name, read it and appended to one log, for 40 s while servers were killed or paused, and for 40 s while mounts were paused. That was 3,860 replaces, 6,543 reads and 3,822 appends,
+with `FIONREAD` and `sendfile` just after each open. No answer was stale or made up, and a sticky directory refused every replace that it should. Somebody who did not write the code found nothing in a like run.
 
 ## What was not taken
 

@@ -7,7 +7,7 @@ How much of the peak do 600 mounts now get from twelve servers, what is the hot 
 
 ## The runs
 
-The build was d2c1a2aa, which also had [dozing](../unfinished/dozing.md), and *before* is 069c2224. All 42 machines were virtual, with 8 cores, behind a tunnel in user space. Each run began cold and lasted 12 to 32 s.
+The build was d2c1a2aa, which also had [dozing](../unfinished/dozing.md) and [locked new files ahead](../unfinished/lock-ahead.patch). Both have been taken out since, and *before* is 069c2224. All 42 machines were virtual, with 8 cores, behind a tunnel in user space. Each run began cold and lasted 12 to 32 s.
 They are single runs on the same hosts, and [the reports](fewer-rounds) have every kind. No call failed, and no answer was wrong. The last four columns are a call's mean time by itself, in ms.
 
 | Run | Served: all, worst kind | Hot write p50, ms | Its p99 | Stolen from a server: mean, worst | Hot read | Hot append | Rename | Publish |

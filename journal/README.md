@@ -88,6 +88,7 @@ Language models wrote the code and the entries, and made every check that they r
 | [one-order-of-locks](decisions/one-order-of-locks.md) | The mount takes its locks in one order | current |
 | [one-protocol](decisions/one-protocol.md) | One protocol: 0.3.0 speaks only level 4 | current |
 | [one-sets-outage](decisions/one-sets-outage.md) | What one set's outage must cost the others | current |
+| [one-verdict](decisions/one-verdict.md) | Why there is more than one verdict on a server's health | current |
 | [opening-backups](decisions/opening-backups.md) | A backup's folders are made to agree before any server starts | current |
 | [overload](decisions/overload.md) | Overload | current |
 | [page-leases](decisions/page-leases.md) | Cached pages are leased | current |

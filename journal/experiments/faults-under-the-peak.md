@@ -19,6 +19,25 @@ No call failed, and no answer was wrong.
 **No call took a second, and the p99 more than doubled in four of the six.** That is all from the one second in which a home is lost, and the one in which it returns. In between, the seconds' p99s are those of a healthy set.
 A lost home stops its files for the rest of its lease, up to 0.64 s, and a program that waits for one of those makes no other call. So the p99 depends on the length of the run: 0.6 s is 4% of these, and 1% of a minute.
 
+## Real mounts
+
+Later the same tool ran the whole peak on two sets, with one victim in each, on a machine whose load average was about 200. Each is a single run of 10 s, and there was none without a fault. No call failed, no answer was wrong, and `fsck` found nothing.
+
+| Mounts | Fault | Hot write p99, ms | Longest call, ms |
+|---|---|---|---|
+| 8, at 800 a second and 2 ms apart | `crash` | 321 | 739 |
+| | `vanish` | 86 | 633 |
+| | `pause` | 89 | 616 |
+| | `far` | 91 | 387 |
+| | `empty-disk` | 625 | 796 |
+| | `restart-each` | 94 | 271 |
+| 6, at 450 a second on loopback | `half-speed` | 16 | 150 |
+| | `silent-mount` | 33 | 599 |
+| | `crash-each` | 422 | 597 |
+| | `crash-all` | 2,366 | 2,457 |
+
+The longest call leaves out frames, turns under a lock, releases and the removal of jobs, which are long with no fault. In another run, with 12 mounts, a healthy peak and then `crash` were stopped after four minutes in all, before the second had ended. Nobody has looked into that.
+
 ## What would shorten it
 
 Only [a shorter lease](../bugs/log/lost-home-leaves-no-slack.md), since the lost home's readers trust it until then. Their read leases would shrink alike. At the peak a mount uses each home about twelve times a second,

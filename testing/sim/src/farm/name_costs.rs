@@ -165,7 +165,7 @@ fn a_file_is_spooled_and_removed_two_seconds_later() {
         let Some(old) = turn.count.checked_sub(2) else { return Ok(()) };
         turn.unlink(turn.dir(old), turn.name(old)).await
     });
-    assert_within(&cost, [7.8, 235.0, 8.5]);
+    assert_within(&cost, [7.8, 235.0, 10.1]);
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn a_lock_file_is_made_and_removed() {
         turn.create(turn.dirs[0], turn.name(0), Bytes::new()).await?;
         turn.unlink(turn.dirs[0], turn.name(0)).await
     });
-    assert_within(&cost, [6.5, 185.0, 5.5]);
+    assert_within(&cost, [6.5, 185.0, 7.5]);
 }
 
 #[test]

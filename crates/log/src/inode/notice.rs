@@ -5,9 +5,9 @@
 //! on for all. Only if a holder is slow, or the servers differ, must each of four answer for itself.
 
 use sixfold_protocol::message::InodeRequest;
-use sixfold_protocol::reference::{Audiences, Change, Flags, NOTICE_QUORUM, Notice, Notified};
+use sixfold_protocol::reference::{Audiences, Change, NOTICE_QUORUM, Notice, Notified};
 use sixfold_protocol::timing::HEDGE_AFTER;
-use sixfold_protocol::{ClientId, InodeId, Instant, SET_SIZE};
+use sixfold_protocol::{InodeId, Instant, SET_SIZE};
 
 use crate::context::Context;
 
@@ -28,11 +28,7 @@ pub(super) struct Noticing {
 
 /// Whether a change concerns nobody who could count on hearing of it.
 pub(super) fn is_needless(change: &Change, reports: &Reports) -> bool {
-    are_told(change, reports, &[])
-}
-
-fn are_told(change: &Change, reports: &Reports, told: &[Audiences]) -> bool {
-    reports.iter().flatten().filter(|audiences| audiences.are_told(change, told)).count() >= NOTICE_QUORUM
+    reports.iter().flatten().filter(|audiences| audiences.are_told(change, &[])).count() >= NOTICE_QUORUM
 }
 
 impl Noticing {
@@ -69,13 +65,6 @@ impl Noticing {
             cx.sessions.send_about(inode, slot, InodeRequest::Notify(Box::new(self.notice.clone())));
         }
         false
-    }
-
-    /// The author of the change, if nobody else must hear of it, and it has only made the inode longer.
-    pub(super) fn sole_recipient(&self, reports: &Reports) -> Option<ClientId> {
-        let change = &self.notice.change;
-        let author = change.author.filter(|_| !change.concerns.contains(Flags::ATTRIBUTES))?;
-        are_told(change, reports, &[Audiences::of([(author, Flags::OF_ENTRIES)])]).then_some(author)
     }
 
     pub(super) fn is_hopeless(&self, cx: &Context, inode: InodeId, reports: &Reports) -> bool {

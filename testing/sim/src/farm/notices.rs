@@ -274,7 +274,7 @@ fn an_overwrite_concerns_only_the_holders_of_pages_unless_it_is_the_first_after_
 
 /// The reference begins under a lease or a lock, which would not cover the holder's own changes.
 #[test]
-fn a_holder_of_growth_has_each_size_before_another_client_is_shown_it_whoever_appends() {
+fn a_holder_of_growth_has_each_size_before_the_answer_whoever_appends() {
     for locking in [Locking::Home, Locking::Eager, Locking::PerOp] {
         let mut farm = Farm::new(0);
         let file = farm.make_file();
@@ -282,11 +282,7 @@ fn a_holder_of_growth_has_each_size_before_another_client_is_shown_it_whoever_ap
         append(&mut farm, node, file, 1);
         let follower = Follower::new(&mut farm, node, file, Flags::GROWTH);
         for author in [node, node, writer].repeat(40) {
-            let end = append(&mut farm, author, file, 1000).0;
-            if author == node {
-                assert_eq!(farm.call(writer, async move |client| client.stat(file).await).0.size, end);
-            }
-            assert_eq!(follower.size(), end);
+            assert_eq!(append(&mut farm, author, file, 1000).0, follower.size());
         }
     }
 }

@@ -48,33 +48,6 @@ fn an_append_with_three_followers_takes_at_most_18_messages() {
 }
 
 #[test]
-fn an_append_does_not_wait_for_a_notice_to_its_own_author_and_every_other_call_does() {
-    let (mut world, (heard, unheeded)) = (Lockstep::new(Locking::Home), mpsc::channel());
-    let author = world.clients[0].clone();
-    author.spawn(author.notices().for_each(move |notice| {
-        if matches!(notice.news, News::Changed { .. }) {
-            heard.send(notice).unwrap();
-        }
-        async {}
-    }));
-    let _reference = world.call(0, async |client, file| {
-        let reference = client.refer(file, Flags::ATTRIBUTES | Flags::SIZE | Flags::GROWTH);
-        reference.stand().await.unwrap();
-        reference
-    });
-    let end = world.call(0, async |client, file| client.append(file, "line".into()).await.unwrap() + 4).0;
-    let (shown, sizes) = mpsc::channel();
-    for client in &world.clients[..2] {
-        let (reader, file, shown) = (client.clone(), world.file, shown.clone());
-        client.spawn(async move { shown.send(reader.stat(file).await.unwrap().size).unwrap() });
-    }
-    world.pass(10 * ROUND);
-    assert_eq!((sizes.try_iter().count(), unheeded.try_iter().count()), (0, 1));
-    world.pass(10 * ROUND);
-    assert_eq!(Vec::from_iter(sizes.try_iter()), [end; 2]);
-}
-
-#[test]
 fn a_reader_that_follows_again_and_again_leaves_a_writer_most_of_its_time() {
     const ROUNDS: u32 = 20_000;
     let mut world = Lockstep::new(Locking::Home);

@@ -107,14 +107,6 @@ impl References {
         (told - wanted).contains(Flags::KEEPS)
     }
 
-    /// Tells the servers of flags that a user is about to want. They stay as those of a user that has just gone.
-    pub(crate) fn tell_ahead(&mut self, sessions: &mut Sessions, inode: InodeId, flags: Flags, now: Instant) {
-        sessions.need(inode.set(), now);
-        self.add(inode, flags, false, now);
-        self.tell(sessions, [inode]);
-        self.remove(sessions, inode, flags, now);
-    }
-
     pub(crate) fn wanted(&self, inode: InodeId) -> Flags {
         self.all.get(&inode).map(Reference::wanted).unwrap_or_default()
     }

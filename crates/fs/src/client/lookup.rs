@@ -3,7 +3,6 @@
 use std::future::ready;
 
 use sixfold_protocol::InodeId;
-use sixfold_protocol::reference::Flags;
 
 use crate::inode::{Attrs, Kind};
 use crate::item::{DirEntry, NAME_BYTES_MAX, Name};
@@ -70,7 +69,7 @@ impl Client {
         let lookup = Lookup { with_attrs: true, ..plain_lookup(&name)? };
         let entry = match self.apply_at_once(dir, lookup.clone()) {
             Some(entry) => entry,
-            None => self.apply(dir, Lookup { with_contents: will_read().await, ..lookup.clone() }).await,
+            None => self.apply(dir, Lookup { with_contents: will_read().await, ..lookup }).await,
         };
         let entry = entry.map_err(Error::not_found_if_gone)?;
         self.coordinator().hints.note(dir, &name, entry, self.now());
@@ -90,10 +89,6 @@ impl Client {
             let attrs = if let Some(attrs) = at_hand {
                 attrs
             } else if kind == Kind::File && !self.is_cached(inode) && will_read().await {
-                // A name that is not leased has just been changed, and then its file is seldom leased either.
-                if self.apply_at_once(dir, lookup.clone()).is_none() {
-                    self.expect_reference(inode, Flags::ATTRIBUTES | Flags::SIZE);
-                }
                 self.apply(inode, StatToRead).await
             } else if detail == Detail::Permissions {
                 self.permissions(inode).await

@@ -60,13 +60,6 @@ pub(crate) fn claim_of(flags: OpenFlags) -> Flags {
     }
 }
 
-/// The reference under which an open file is made longer.
-pub(crate) fn flags_to_extend(flags: OpenFlags) -> Flags {
-    let mut wanted = Flags::ATTRIBUTES | Flags::SIZE | claim_of(flags);
-    wanted.set(Flags::GROWTH, flags.acc_mode() == OpenAccMode::O_RDWR);
-    wanted
-}
-
 impl Mount {
     /// Refuses to write a file that any machine is running, and to run one that any is writing.
     /// A file that has never been executable needs no question.

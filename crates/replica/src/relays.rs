@@ -6,15 +6,15 @@ use futures::channel::oneshot::{self, Receiver, Sender};
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::relay::{Offer, Signed};
 use sixfold_protocol::timing::BUFFERED_MAX;
-use sixfold_protocol::{InodeId, Instant};
+use sixfold_protocol::{InodeId, Instant, ServerId};
 
 /// Bounds the memory of the offers. A leader repeats one that has been dropped.
 const OFFERS_MAX: usize = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct Relays {
-    /// The latest offer for each inode, and when it came.
-    offers: BTreeMap<InodeId, (LinkId, Offer, Instant)>,
+    /// The latest offer for each inode, and when it came. One that has been taken up has no link.
+    offers: BTreeMap<InodeId, (Option<LinkId>, Offer, Instant)>,
     questions: BTreeMap<(LinkId, u64), Sender<Option<Box<Signed>>>>,
     last_serial: u64,
 }
@@ -22,17 +22,22 @@ pub(crate) struct Relays {
 impl Relays {
     pub(crate) fn add_offer(&mut self, inode: InodeId, link: LinkId, offer: Offer, now: Instant) {
         if self.offers.len() < OFFERS_MAX {
-            self.offers.insert(inode, (link, offer, now));
+            self.offers.insert(inode, (Some(link), offer, now));
         }
     }
 
     pub(crate) fn offer(&self, inode: InodeId) -> Option<Offer> {
-        self.offers.get(&inode).map(|(_, offer, _)| *offer)
+        self.offers.get(&inode).and_then(|(link, offer, _)| link.map(|_| *offer))
+    }
+
+    /// Whether the latest offer, taken up or not, does without `peer`.
+    pub(crate) fn leaves_out(&self, inode: InodeId, peer: ServerId) -> bool {
+        self.offers.get(&inode).is_some_and(|(_, offer, _)| !offer.sources[peer.slot()])
     }
 
     pub(crate) fn take_offer(&mut self, inode: InodeId) -> Option<(LinkId, Offer)> {
-        let (link, offer, _) = self.offers.remove(&inode)?;
-        Some((link, offer))
+        let (link, offer, _) = self.offers.get_mut(&inode)?;
+        Some((link.take()?, *offer))
     }
 
     /// The serial for a question, and where its answer will arrive.

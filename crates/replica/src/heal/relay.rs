@@ -30,7 +30,7 @@ impl Healer {
             let is_in_use = |local: &mut Local| {
                 local.copy(inode).map(|copy| copy.quarantined.is_none() && !copy.is_deleted())
             };
-            self.needs_relay()
+            self.needs_relay(inode)
                 && self.others().iter().filter(|peer| offer.sources[peer.slot()]).count() >= DATA_FRAGMENTS
                 && self.with_local(is_in_use).unwrap_or(false)
         })
@@ -64,12 +64,13 @@ impl Healer {
         }
     }
 
-    /// The laggard does not count as a source, since its disk may hang.
-    fn needs_relay(&self) -> bool {
+    /// The laggard does not count as a source, since its disk may hang. Nor does a peer that the leader finds behind.
+    fn needs_relay(&self, inode: InodeId) -> bool {
         let (down, laggard, local) = (self.peers.down(), self.peers.laggard(), self.local());
         let peering = local.peering();
         let is_source = |peer| !down.contains(&peer) && Some(peer) != laggard && peering.is_source(peer);
-        let sources = self.others().into_iter().filter(|&peer| is_source(peer));
+        let sources =
+            self.others().into_iter().filter(|&peer| is_source(peer) && !local.relay_leaves_out(inode, peer));
         sources.count() < DATA_FRAGMENTS
             && peering.votes()
             && peering.loss().is_none()
@@ -145,7 +146,7 @@ impl Healer {
         subject: Subject,
     ) -> Option<Finding> {
         let (question, answer) =
-            self.needs_relay().then(|| self.local().ask_relay(link, inode, source, subject))??;
+            self.needs_relay(inode).then(|| self.local().ask_relay(link, inode, source, subject))??;
         let timeout = self.peers.sleep(self.peers.grace_period()).map(|()| None);
         let signed = select(answer.map(|answer| answer.ok().flatten()), timeout).await.factor_first().0?;
         self.local().verify_relayed(link, inode, source, (&question, *signed))

@@ -170,6 +170,10 @@ impl<'a> Local<'a> {
         self.0.shard.relays.offer(inode)
     }
 
+    pub(crate) fn relay_leaves_out(&self, inode: InodeId, peer: ServerId) -> bool {
+        self.0.shard.relays.leaves_out(inode, peer)
+    }
+
     pub(crate) fn take_relay_offer(&mut self, inode: InodeId) -> Option<(LinkId, Offer)> {
         self.0.shard.relays.take_offer(inode)
     }

@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use futures::StreamExt;
-use sixfold_fs::ops::SetAttrs;
+use sixfold_fs::ops::{Resolve, SetAttrs};
 use sixfold_fs::{NewInode, News, Reference};
 use sixfold_protocol::reference::Flags;
 
@@ -64,6 +64,33 @@ fn a_creator_does_not_read_its_copy_once_another_has_seen_its_write() {
         assert_eq!(farm.call(creator, size).0, 2 * LINE.len());
         Ok(())
     });
+}
+
+/// The write and the lease cross on the network, and the home gets the write together with the resolve.
+#[test]
+fn a_resolve_keeps_no_copy_that_lacks_an_earlier_write() {
+    let (mut farm, [writer, other]) = warm_farm(0);
+    let file = farm.create(writer, ROOT, "file", new(Kind::File));
+    farm.pass(2 * SECOND);
+    farm.client(writer).give_back(file, &[]);
+    let size = async move |client: Client| Ok(client.stat(file).await?.size as usize);
+    let (given, end) = (farm.of_homes().leases_given, farm.world.now() + SECOND);
+    let _looking = farm.begin(writer, size);
+    while farm.of_homes().leases_given == given {
+        assert!(farm.world.step(end), "no lease is given");
+    }
+    let _writing = farm.begin(writer, async move |client| client.append(file, LINE).await);
+    farm.world.pause(home_of(file));
+    farm.pass(10 * MILLISECOND);
+    let _resolving = farm.begin(writer, async move |client| {
+        client.apply(file, Resolve { tx: client.new_id(), committed: false }).await
+    });
+    farm.pass(10 * MILLISECOND);
+    farm.world.network.block(&[(home_of(file), writer)]);
+    farm.world.resume(home_of(file));
+    farm.pass(20 * MILLISECOND);
+    let seen = farm.call(other, size).0;
+    assert!(farm.call(writer, size).0 >= seen);
 }
 
 #[test]

@@ -2,6 +2,9 @@
 
 Status: current.
 
+**Three of the changes below were taken back,** on suspicion of [a wrong answer](../bugs/mount/zeroes-in-a-sent-log.md) that then proved to be older. They are the open's check by permissions where sizes are not followed, the references sent ahead, and the early answer.
+[A patch](needless-questions-withdrawn.patch) restores them, the first in a narrower form. All counts and times below include them, and what is left has not been timed.
+
 ## The problem
 
 With 40 mounts 2 ms from their servers, a hot write's p99 in `bench peak` was fifty times the floor's. The write itself took two round trips.
@@ -66,13 +69,12 @@ A mount's share has no single cause. On a full machine its reader of requests to
 Half of all that is in user space, where no function has 3%.
 
 **The bench's own delay was part of it.** Four queues carried every packet, each with one thread to read and one to write, and each packet woke the reader at its sender's cost. That took 23 µs a packet on a full machine.
-One thread for each of eight queues now takes turns with short sleeps. On a full machine, the floor's hot read then took 5.2 and 4.5 ms by itself, where it had taken 12.0 and 8.8. Some of that is only the larger share of the cores.
-The figures above are from before that change.
+In [a patch](../unfinished/delay-in-turns.patch), one thread for each of eight queues takes turns with short sleeps. On a full machine, the floor's hot read then took 5.2 and 4.5 ms by itself, where it had taken 12.0 and 8.8. Some of that is only the larger share of the cores.
+The figures above are without it.
 
 ## What it costs
 
-- A file that was hot within the last 10 s, and is now quiet, takes three round trips to open and read where it took one. The next time it is leased.
-- A create with `O_RDWR` that never writes sends 18 messages for nothing. So does the read of a leasable file under a name that has just changed.
+- With references sent ahead, a create with `O_RDWR` that never writes sends 18 messages for nothing. So does the read of a leasable file under a name that has just changed.
 - Each file that a home makes has a second lease, which its deletion recalls.
 
 ## Checks

@@ -13,4 +13,6 @@ That looks like `raise-behind-cut`, with an append for the second `ftruncate`, a
 
 1. **`log` has 0.35 of the floor's rate, where the aim is 0.5.** An append takes 14 ms, and its round trips and half a round need about 10. We guess that the rest is the home's server, which writes to and reads from 43 sockets in turn in each round. Trace that.
 2. **Ask fewer servers when their audiences differ.** A holder that joins during a commit makes all five others repeat the whole round.
-3. **Let a mount that leads heed its own notice,** with no message. Its appends through `O_RDWR` now come one to a round of notices, and so at most one in two round trips.
+3. **An append with its open misses its budget on most seeds.** Its test asks for 4.4 round trips at the 90th percentile. Seeds 0 to 5 gave 4.42, 4.32, 4.38, 4.47, 5.72 and 5.66, and two sent 80 requests too many.
+   A wider window of entries did not help. Something costs about every mount two more round trips now and then. Find that first.
+4. **Let a mount that leads heed its own notice,** with no message.

@@ -1,6 +1,12 @@
 # The mount's cost: what is left
 
-[Three small changes](../decisions/glances.md) have landed, and the glances were turned down. None of the following is built.
+[Three small changes](../decisions/glances.md) have landed, and the glances were turned down. Of the following, only the two patches are built.
+
+## First
+
+1. Find the cause of [the zeroes in a sent log](../bugs/mount/zeroes-in-a-sent-log.md), which fail a test about once in a hundred runs under load.
+2. Restore [three savings](../decisions/needless-questions-withdrawn.patch) that were blamed for them. By the trace's count, they are up to 4 round trips of a publish and 3 of a published read.
+3. Measure [the bench's cheaper delay](delay-in-turns.patch) on a quiet machine, and land it.
 
 ## Loans of names
 

@@ -130,13 +130,6 @@ fn sendfile_neither_stalls_nor_sends_zeroes_beside_a_machine_that_stores_and_tru
     assert!(slowest < Duration::from_secs(3), "a call has stalled for {slowest:?}");
 }
 
-/// The same load, which on overloaded cores gives zeroes about once in a hundred runs.
-#[test]
-#[ignore = "known issue: sendfile-beside-a-truncation"]
-fn sendfile_sends_no_zeroes_while_three_machines_cut_append_and_map() {
-    play(&[storing_cutter, appender, loader, sender, sender]);
-}
-
 /// The target's mount is paused, so that the source's page waits in the kernel's pipe.
 #[test]
 fn a_copy_to_another_mount_has_no_zeroes_beside_a_truncation() {

@@ -7,6 +7,7 @@
 //! new session, or by surrendering the lease through another server.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -21,8 +22,8 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{
-    ACTIVITY_REPORT_EVERY, CLIENT_PAUSE_MIN, FAILED_ATTEMPTS_MAX, LEASE_MAX, MISSED_AFTER, OPEN_REF_LEASE,
-    PING_GAP_MAX, SERVER_PAUSE_MIN, SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
+    ACTIVITY_REPORT_EVERY, CLIENT_PAUSE_MIN, FAILED_ATTEMPTS_MAX, HOSTED_LEASE, LEASE_MAX, MISSED_AFTER,
+    OPEN_REF_LEASE, PING_GAP_MAX, REPLICA_TICK, SERVER_PAUSE_MIN, SILENCE_MAX, SLOW_HOLDER_MAX, outlasting,
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId, WRITE_QUORUM, unless_planted};
 
@@ -75,6 +76,8 @@ pub(crate) struct Sessions {
     is_first_run: bool,
     /// When the server last ran.
     ran_at: Instant,
+    /// Its last stop that was too short to count as a pause.
+    hiccup: Range<Instant>,
     /// When it last heard enough peers for a write, or else when it started.
     in_touch_at: Instant,
     /// Its start, and later by its pauses since.
@@ -180,6 +183,7 @@ impl Sessions {
             started_at,
             is_first_run: false,
             ran_at: started_at,
+            hiccup: Range::default(),
             in_touch_at: started_at,
             listens_since: started_at,
             reachable_since: started_at,
@@ -212,6 +216,8 @@ impl Sessions {
             for at in of_sessions.chain([&mut self.listens_since, &mut self.reachable_since]) {
                 *at = *at + pause;
             }
+        } else if pause >= HOSTED_LEASE.least() / 2 {
+            self.hiccup = ran_at..now;
         }
     }
 
@@ -339,8 +345,12 @@ impl Sessions {
     }
 
     /// Whether the client can no longer trust any grant of this session.
+    ///
+    /// A home's lease is so short that a hiccup of this server outlasts it. Its pings then get a moment to be read.
     pub(crate) fn has_expired(&self, link: LinkId, now: Instant) -> bool {
-        self.by_link.get(&link).is_none_or(|session| now >= session.expires_at)
+        let Some(session) = self.by_link.get(&link) else { return true };
+        let may_have_pinged = now < self.hiccup.end + REPLICA_TICK && session.expires_at > self.hiccup.start;
+        now >= session.expires_at && !(may_have_pinged && self.host(link).is_some())
     }
 
     pub(crate) fn silence(&self, link: LinkId, now: Instant) -> Duration {

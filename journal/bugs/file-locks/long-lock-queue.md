@@ -15,3 +15,6 @@ A queue that stands still sends nothing, so its calls still end. With `per-op`, 
 **Cost.** One new message, which no wait of under 10 s causes.
 
 **Tests.** `no_call_fails_in_a_long_queue_for_a_lock` and `no_call_fails_behind_many_others_of_its_own_mount_that_each_take_the_lock`, in the simulator.
+
+**It came back,** by a shift of timing. A request arrived with a handful ahead of it, and 542 with older tickets followed within 0.1 s. It was to be told only once it had fewer ahead than at first, and so heard nothing.
+A waiter now counts from the furthest back that it has been.

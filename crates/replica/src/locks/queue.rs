@@ -256,6 +256,8 @@ impl Queue {
     /// Tells those who have waited long that they have moved up. A client gives up on a queue that seems to stand still.
     pub(super) fn tell_progress(&mut self, cx: &mut Context, inode: InodeId) {
         for (ahead, ((_, link), asked)) in self.waiters.iter_mut().enumerate() {
+            // Older tickets may have arrived after it.
+            asked.told.1 = asked.told.1.max(ahead);
             if ahead < asked.told.1 && cx.now - asked.told.0 >= MOVED_UP_EVERY {
                 asked.told = (cx.now, ahead);
                 cx.outbox.reply_about(*link, inode, InodeReply::MovedUp(asked.request.term));

@@ -34,3 +34,6 @@ We did not raise the pause after every kind of failed attempt. One reader of a d
 
 Each stuck inode still costs a few questions every 4 s, from its repair and again from the anti-entropy pass, and more from garbage collection while it has prepared entries. Without the wait, 4 runs of 200 therefore
 take 2.01 to 2.07 times the steps of an idle set, and so would fail the test's limit of two. The test's own ten seeds are not among those.
+
+Later one of the ten did, with 2.09 times. A pass that has long failed now rests up to 10 s, as a sound one does, and not 4. That gave 6,214 steps a second for 6,487, against a limit of 6,220, so the next change of timing may fail it again.
+It costs a set that has been stuck for over half a minute up to 6 s more before one returning folder is compared. Garbage collection's questions are the next to cut.

@@ -19,7 +19,6 @@ use sixfold_protocol::generation::Loss;
 use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::Step;
-use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, SET_SIZE, ServerId, Version, unless_planted};
 
 use super::repair::{Found, has_no_trace, is_beyond_proof, is_contradicted, may_be_committed};
@@ -96,8 +95,10 @@ impl Healer {
             }
             self.end_pass(occasion, &result);
             failing_since = failing_since.or(Some(self.now())).filter(|_| result.is_err());
-            let rest = failing_since
-                .map_or(ANTI_ENTROPY_EVERY, |since| rest_after(self.now() - since).max(REST_MIN));
+            // A pass that has failed for long is worth no more than one while nothing is amiss.
+            let rest = failing_since.map_or(ANTI_ENTROPY_EVERY, |since| {
+                ((self.now() - since) / 8).clamp(REST_MIN, ANTI_ENTROPY_EVERY)
+            });
             for _ in 0..rest.div_duration_f32(ANTI_ENTROPY_POLL) as u32 {
                 self.peers.sleep(ANTI_ENTROPY_POLL).await;
                 let local = &mut self.local();

@@ -932,4 +932,6 @@ fn the_kernel_forgets_the_directories_of_a_large_walk_but_not_one_that_is_in_use
     });
     eventually("the kernel forgets", || !is_known(unused));
     assert!(is_known(used) && shown_path(&held).ends_with("used"));
+    // A signal would leave the mount in place while it is busy with the rest of those directories.
+    rustix::mount::unmount(&mount.path, rustix::mount::UnmountFlags::DETACH).unwrap();
 }

@@ -1,14 +1,41 @@
 # Everyday programs: the cache, seals and write-behind
 
 The designs are in [the cache](../decisions/mounts-cache.md), [seals](../decisions/seals.md) and [write-behind](../decisions/write-behind.md).
-`sixfold bench everyday` and `scripts/time-programs` run on any file system, so the same calls can be timed on a local disk and on a peer.
+**The goal was twice CephFS's speed, and it is missed** for nearly all that writes, and for reading a file again outside a seal.
 
-## First figures
+`sixfold bench everyday` and `scripts/time-programs` ran in turn on one otherwise idle machine of 32 cores, over loopback, with a writer's and a reader's mount.
+Figures are medians of three, in seconds. CephFS is 16.2 through `ceph-fuse` with its caches on, in two runs. "Before" is 84b1574f and "now" is 99743799, which has other changes too.
+Runs differ by up to a third, so smaller differences mean nothing. The last column has write-behind on, and what `time-programs` publishes is sealed before it is read.
 
-These are from a machine with a load of over 200 on its cores, so only the large ratios mean anything.
+| What | Local disk | CephFS | Before | Now | With both |
+|---|---|---|---|---|---|
+| Unpack 2,400 files | 0.06 | 7.8-9.1 | 14.8 | 11.0 | 9.9 |
+| Remove them | 0.09 | 5.6-5.7 | 9.1 | 8.1 | 8.1 |
+| Read them cold; warm | 0.02; 0.02 | 6.8-7.2; 2.3-2.5 | 3.4; 3.2 | 3.6; 2.9 | |
+| 1,000 warm `stat`s | 0.002 | 0.57-0.64 | 0.65 | 0.60 | |
+| Write 16 MiB by 8 KiB | 0.01 | 0.42-0.48 | 3.0 | 3.0 | 0.71 |
+| Write 256 MiB by 128 KiB | 0.08 | 1.1-1.2 | 5.5 | 5.1 | 2.1 |
+| Read it cold | 0.05 | 0.9-1.8 | 0.45 | 0.50 | |
+| Again by 8 KiB; in eight threads | 0.06; 0.01 | 0.10; 0.02 | 5.9; 5.0 | 4.9; 2.5 | |
+| Write six EXR frames | 2.2 | 4.8-5.3 | 30.5 | 23.9 | 8.8 |
+| Read them | 1.2 | 4.4-4.6 | 4.0 | 3.2 | 3.4 |
+| Save a USD stage of 500 assets | 2.0 | 20 | 22 | 21 | 22 |
+| `rsync` numpy | 0.27 | 8.2-8.6 | 20 | 18 | 22 |
+| `git clone` | 0.76 | 4.3-4.6 | 7.4 | 7.5 | 6.7 |
+| Open the stage cold; again | 0.38; 0.37 | 1.2-1.4; 0.8-1.1 | 1.2; 0.96 | 1.2; 0.94 | 0.77; 0.49 |
+| `import numpy` cold; again | 0.17; 0.17 | 1.0-2.0; 0.50-0.55 | 1.0; 0.68 | 0.93; 0.60 | 0.79; 0.32 |
+| `git status` cold; again | 0.01; 0.01 | 2.4-2.7; 0.53-0.56 | 1.9; 0.55 | 1.6; 0.54 | 1.6; 0.02 |
 
-| What | Before | After |
-|---|---|---|
-| `ls -l` of 2,000 frames, in a folder that gains one a second | 2.43 s | 0.32 s |
-| The same, in a folder at rest | 0.73 s | 0.48 s |
-| A write of 3,000 bytes, strict and then under write-behind | 1.1 to 1.9 ms | 0.11 to 0.17 ms |
+Under a seal, a second read of 256 MiB by 8 KiB took 0.09 s against 0.05 locally. Reading 1,505 files again by their full paths took 1.0 s against 0.03, and a `stat` 150 µs against 3.
+Each path still asks the mount about the seal's top and the directories above it. `git status` starts inside the tree, and so does not.
+
+`peak` with 100 clients overloaded this machine at both commits: 11,300 and 12,300 operations a second before, and 12,400 in the one run that finished in time after. That shows no loss, and little else.
+On a heavily loaded machine, `ls -l` of 2,000 frames in a folder that gains one a second fell from 2.4 s to 0.3 s.
+
+## What is left
+
+These causes are inferred from the figures, and not profiled.
+
+- A request from the kernel costs about 150 µs here. That bounds cached reads, early writes and paths into seals, so a larger cache and fetching ahead gain little over loopback. Their saved round trips are counted only in the simulator.
+- Trees of small files are bound by creates, renames and changes of attributes, which write-behind does not cover.
+- pjdfstest and fsx have not been run under write-behind, and no test has write-behind meet a quota.

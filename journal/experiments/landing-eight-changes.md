@@ -18,3 +18,11 @@ Readers of each other's changes found what no test had: write-behind reused stri
 - **Run `crowd::` before offering any change of protocol.** Nobody did, since it is slow, and it found the most.
 - **Taking a change out is a change of timing too.** It turned two more tests red, which had passed both with the change and before any.
 - The processor was the limit throughout. One build of the simulator's tests takes eight minutes of a core, and nine at once each took over ten minutes.
+
+## The rest of the landing
+
+The second whole run failed two more simulated tests: [the budget for appends](../bugs/checks/appends-miss-their-round.md), and [the steps of a stuck set](../bugs/log/hopeless-retries.md). One mended test on real mounts had never been compiled, and failed in its clean-up.
+We found that by running the tests nearest to the last changes while the check was still building, and started the check again.
+
+Nobody but its author has checked these: the loosened budgets in `farm/name_costs.rs` and `mount_budgets.rs`, the wait in the test of seals, the two late fixes in `replica` (a hiccup, and an overtaken waiter), the longer rest of a failing pass,
+the evidence of a folder that is put back, and the closing of the pin. No new seeds have run on the landed code, and the checks under faults were of earlier builds of the same day.

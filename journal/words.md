@@ -93,3 +93,13 @@ Once the crates had been split, a reader who had written none of it followed one
 | Six terms were in no glossary | The glossary links to where each is defined |
 
 We had written that walk from the functions at its ends, without following every call between them. The reader has not seen the new one.
+
+## Three words that had two meanings
+
+A later review found three more. Entries from before it use the old word for both meanings.
+
+| Word | It still means | The other meaning is now |
+|---|---|---|
+| fence | To cut off whoever has lost a lock, as by a fencing token | **turnstile:** the fanotify mark at which reads wait for the mount |
+| hold | A `chown` that the mount leaves unanswered, to keep the kernel's lock on a file | **earmark:** an intent that keeps a name as it is. **Seize:** the operation that only takes a lock |
+| admission | A set's return to service, once it knows that it has not gone back | **place:** what a call has at a gate |

@@ -3,7 +3,7 @@
 Status: current.
 
 A mount that may have missed a change makes its kernel's reads wait, through fanotify. Until now it added 4 GiB to the size of every file that was
-open to read. [The rules](../../docs/design/notices.md#the-fence) are in the manual. The price is that only root can mount.
+open to read. [The rules](../../docs/design/notices.md#the-turnstile) are in the manual. The price is that only root can mount.
 
 ## The problem
 

@@ -27,6 +27,8 @@ uneven links, beside idle peers whose queue is nil. A home now needs 16 callers,
 
 **A slow server with no work looks like the best heir.** So a home that has handed anything over tells its peers that it takes nothing.
 
+**So does any idle server, when the whole network is slow.** A home now [reports at least the delay of its own links](../bugs/checks/appends-miss-their-round.md).
+
 ## How clients learn
 
 A broadcast would cost a message to every mount at each change, and a word in each welcome. Pongs would reach clients up to 0.7 s apart, while two homes fought for the locks.

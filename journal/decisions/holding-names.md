@@ -19,7 +19,7 @@ Only the last was built. The others fell on paper.
 | A place in the name's queue | An exchange of two popular names would have to be first in two queues at once, and other calls may pass a queue. |
 | A `chmod`'s pause, with the call's rank | It needs no new kind of edit. But it would stop every name in the directory, and drop the queues of all its other popular names. |
 | A hold that ranks like any intent under rule 8 | It must be dropped before each wait, and so laid for each attempt. And a vote that waits at the directory never rises in rank, so holds that overlap could keep it out for ever. |
-| **A hold that higher ranks pass and that refuses lower ones** | Chosen: [rule 12](../../docs/design/transactions.md#holding-a-name). No vote waits for it, so rules 8 to 10 stay as they are. |
+| **A hold that higher ranks pass and that refuses lower ones** | Chosen: [rule 12](../../docs/design/transactions.md#earmarking-a-name). No vote waits for it, so rules 8 to 10 stay as they are. |
 
 A hold has a transaction id of its own. Whoever clears it away sends a resolve that says "aborted" without asking any decider, and that must not drop a vote.
 

@@ -11,7 +11,7 @@ but needs Rust 1.99, where we have 1.95. [When we chose it](formats.md), we had 
 
 ## The figures
 
-[The trial](../experiments/index-trial/src/main.rs) runs the real store on each library, through [these adapters](../experiments/index-trial/src/adapters.rs), with a cache of 64 MiB and no compression. It makes two million files of 100 bytes in 20,000 directories,
+[The trial](../experiments/index-trial/src/main.rs), with [its manifest](../experiments/index-trial/Cargo.toml), runs the real store on each library, through [these adapters](../experiments/index-trial/src/adapters.rs), with a cache of 64 MiB and no compression. It makes two million files of 100 bytes in 20,000 directories,
 reads 100,000 with the index out of the page cache, lists every directory, and deletes a fifth of the files. It waits for compaction after each checkpoint.
 
 These are processor seconds for the whole store, from [two runs each](../experiments/index-trial/results.txt) on four cores of a 32-core virtual machine. Other work held its load average between 50 and 330, so wall times mean nothing,

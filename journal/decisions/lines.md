@@ -1,6 +1,6 @@
 # A popular name's line repairs itself
 
-Status: current.
+Status: current. Attempts now [take their places as they begin](hops-of-a-publish.md#the-victims-vote).
 
 This replaces the line of [errands](errands.md), and its choice of which changes are errands. [The design](../../docs/design/transactions.md#a-popular-name) has the rules.
 

@@ -2,8 +2,8 @@
 
 Status: current.
 
-**Three of the changes below were taken back,** on suspicion of [a wrong answer](../bugs/mount/zeroes-in-a-sent-log.md) that then proved to be older. They are the open's check by permissions where sizes are not followed, the references sent ahead, and the early answer.
-[A patch](needless-questions-withdrawn.patch) restores them, the first in a narrower form. All counts and times below include them, and what is left has not been timed.
+Three of the changes below were taken back for a while, on suspicion of [a wrong answer](../bugs/mount/zeroes-in-a-sent-log.md) that proved to be older.
+They came back after [an independent reading](../experiments/checking-write-behind-and-the-pin.md#the-three-savings). The open's check by permissions is now left out for a file that is open or has pages, unless its sizes are followed.
 
 ## The problem
 
@@ -72,6 +72,18 @@ Half of all that is in user space, where no function has 3%.
 In [a patch](../unfinished/delay-in-turns.patch), one thread for each of eight queues takes turns with short sleeps. On a full machine, the floor's hot read then took 5.2 and 4.5 ms by itself, where it had taken 12.0 and 8.8. Some of that is only the larger share of the cores.
 The figures above are without it.
 
+## Two more rounds of a published read
+
+With the three savings back, their own budget failed: a published read made 6 calls where it allows 5. A trace showed two needless ones, and the budget is now 4.
+
+| Needless call | Cure | Saves |
+|---|---|---|
+| The read from which notices count was made twice. The third confirmation woke the `open`, and a fourth in the same batch found no read under way, and asked for a review | A woken reader counts as reading | One request in most opens of a changing file, and more often the busier the mount is |
+| The kernel asks twice for a replaced name, and both lookups went to the directory | The second gets the entry that the first has found | One round trip, and one more with its references if the name has been replaced again |
+
+We had turned the second down, since another thread may find a newer file in between, and the older answer would make the kernel drop that one's name. So each directory's node counts the names that it has given, and any other than the first lookup's own ends the short cut.
+Only the entry is kept, and attributes are read as usual. Both lookups belong to one call if no check of the directory lies between them. A stacked file system makes no such check, so its layers get no short cut.
+
 ## What it costs
 
 - With references sent ahead, a create with `O_RDWR` that never writes sends 18 messages for nothing. So does the read of a leasable file under a name that has just changed.
@@ -88,7 +100,6 @@ with `FIONREAD` and `sendfile` just after each open. No answer was stale or made
 |---|---|
 | Answer `ENOENT` for a rename's target, and ask nothing | Landlock and SELinux check the right to remove only if the kernel sees a victim |
 | Answer `ENOENT` to the lookup before a create with `O_EXCL` | Only the caller's stack shows that the name is the path's last, and that is [a glance](glances.md) |
-| Answer every second lookup of a replaced name from the first | Outside a rename's locks, another thread may have found a newer file in between. The kernel would drop that one's name |
 | Spare a `stat` through a busy directory that directory's home | The check on the way and the `stat` of the directory itself differ only in the stack |
 | Raise a size on the thread that got the notice | A prefetch can lock the page at any moment. The two threads of a raise are only 5% of a mount's time at the peak |
 | Leave out the look at a short read | [It alone tells a ring's](parts-of-ring-reads.md). It is about 1% of a mount's time |

@@ -74,4 +74,23 @@ Five runs of the first design all failed. Beside tests that were truly red, thes
 The last came with no other work on the machine, in the minute when the builds, the simulations and the heaviest tests all ran, with 300 runnable threads. A low priority does not make such work harmless.
 So the simulations, the builds and the tests of single parts now end before the first cluster starts. That leaves cores idle for some minutes, but no test's limit changed, and the mount's polling, which busy cores switch off, is tested again.
 
+## A second look
+
+A run of c8feeced had 24,200 processor seconds of work, which is 12.6 minutes of 32 cores. The builds and the simulations have 16,800 of them, and leave no core idle.
+The tests on real clocks took 579 s and kept only 11.5 cores busy. Their lengths add up to 11,061 s.
+
+| Change | Gain | |
+|---|---|---|
+| 28 tests on real clocks at once, in place of 21 | 130 s by that sum, but only 55 s in a run, with the next row's gain included | Taken back |
+| The long tests that came last start first | Up to 50 s, in which one test ran almost alone | Kept |
+| 16 code generation units for each crate, in place of 256 | None, in the build or in four simulations | Dropped |
+| 4 units | The tests' build takes 3,061 processor seconds in place of 3,685, and the simulations about 5% less. But it ended 40 s later, with all three builds side by side | Dropped |
+
+In that run other work had half the machine, and the tests' lengths grew to 14,316 s. One failed: `a_notice_waits_for_no_call_that_has_the_inodes_lock` saw five calls of 350 ms or more
+in its pair of appends and links. It took 60 s, against 30 s before. Six more runs of the same program on a busy machine all passed, in 37 to 39 s. **We did not find the cause,** and the code of notices
+had changed too. The wider pass was a change of the tests' load that we could not clear, so it went. On an idle machine it may still be worth two minutes.
+The next run, 21 wide and on a busy machine too, took 550 s, and that test passed.
+
+Four more profiles of simulations were as flat as the first. So 15 minutes would take fewer steps in the simulator, or a smaller build.
+
 Priorities count only within one session, so another session's work on the machine slows the tests as an equal.

@@ -38,7 +38,7 @@ The first row's gain is read from the messages by kind: `References` and `StatSe
 ## What we got wrong
 
 - **Each create had the home lock the next id of its group.** That saved a round and a plain trip: a spooled file took 8.1 round trips, and a lock file 5.1. But those requests need no credit. In `a_long_overload_slows_every_program_down_and_fails_none`
-  a burst of them kept a home from its pings, it lost grants, and a publisher starved. We had not run `crowd` before offering it. It is [a patch](../unfinished/lock-ahead.patch) now.
+  a burst of them kept a home from its pings, it lost grants, and a publisher starved. We had not run `crowd` before offering it. [A narrower form](hops-of-a-publish.md) has since landed.
 - **A far file's resolve is needed, even if nobody can see the file.** We let a move return without it if the file had one name and was open nowhere. No path and no `fstat` could then depend on another set, which is all that rule 14 says.
   It cut a rename from 4.0 entries to 3.6, and a quarter of them by a round. But two tests of restores failed: if the mover dies and the new directory's set goes back, **only the file's pointer can make an acknowledged move again.**
   The design now says so. [A patch](short-cuts-for-names-secluded.patch) has the code.

@@ -139,7 +139,7 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | move-under-a-doubt | no bug | The new path depends on a set that is down, and [to guess could make a loop](../bugs/names/crossing-moves.md) |
 | false-enospc | listed | [`false-enospc`](../../docs/known-issues.md#false-errors), and [`spent-reserve`](../../docs/known-issues.md#false-errors) |
 | early-erofs | listed | [`early-erofs`](../../docs/known-issues.md#false-errors) |
-| crowd-of-hellos | listed | [`crowd-of-hellos`](../../docs/known-issues.md#false-errors) |
+| crowd-of-hellos | listed | [`crowd-of-hellos`](../bugs/overload/crowd-of-hellos.md), since fixed |
 | df-fails | listed | [`df-fails`](../../docs/known-issues.md#false-errors) |
 | unremovable-names | listed | [`unremovable-names`](../../docs/known-issues.md#false-errors). A false entry takes a faulty writer, [which is trusted](../decisions/trust-and-holes.md#no-bugs) |
 | colliding-offsets | listed | [`colliding-offsets`](../../docs/known-issues.md#false-errors) |

@@ -12,7 +12,7 @@ Each row is one run unless it says otherwise.
 | A program in an EROFS image got `SIGBUS` | Fixed, in the same entry |
 | A registered file's ring left the position unmoved, in 9 of 600 tries | [Narrowed](../decisions/refusing-rings.md#what-stays) to `ring-read-goes-unnoticed` |
 | Four mappers filled disks of 64 MiB, and one lost 224 of 13,504 accepted pages | Known, as `silent-munmap` |
-| Such mappers jammed the set | **Open,** as `mappers-jam-a-small-disk`. See below |
+| Such mappers jammed the set | [Narrowed](../bugs/room/jam.md) to `burst-waits-on-a-small-disk` |
 
 **The jam.** Four programs on two mounts stored into sparse files until the set was full. In the first two runs some had not ended after 90 s. We looked into the second: server 0's disk had no byte free,
 and no server synced an entry. That was at a load of about 500. Sixteen more runs did not jam, also with more mappers or stuttering servers, so there is no test, and we do not know whether a deletion ends it.

@@ -1,8 +1,8 @@
 # What snapshots and quotas cost
 
-Neither may slow `peak` or `lone` by more than a twentieth. `peak` showed no cost. **For `lone` it is not settled:** with both in use, one series lost 10% and another 4%.
+Neither may slow `peak` or `lone` by more than a twentieth. **Neither showed a cost,** once `lone` was [run in turns](#settled-in-turns). Two earlier series had lost 10% and 4%.
 
-All runs were on one quiet machine of 32 cores, with two sets. [A script](../unfinished/time-snapshots.patch) repeats the first series and the large tree.
+All runs were on one quiet machine of 32 cores, with two sets.
 
 ## With 40 mounts
 
@@ -46,3 +46,34 @@ One run, with 200,000 files of 4 KiB.
 | `snapshot diff` of the two | 5.4 s |
 
 The run was out of time before it had restored, deleted and checked a snapshot.
+
+## Settled in turns
+
+One cluster ran `lone` for 2 s in each of four directories, in random order, ten times over (`scripts/time-snapshots PROGRAM lone 10`). So all four met the same disk, which itself varied by a quarter. The plain one shared its volume with the others' quotas and snapshots.
+
+| In use | Mean writes a second | Against the same round's plain run |
+|---|---|---|
+| Nothing | 319 | |
+| A quota | 328 | +2.8% |
+| A snapshot in each run | 317 | -0.8% |
+| Both | 320 | +0.2% |
+
+The standard error of each difference is about 2%. So the first series had probably measured its order.
+
+| Also on the quiet machine | |
+|---|---|
+| A snapshot during `peak` on 20 mounts, six times | 32 to 38 ms |
+| Deleting a snapshot that alone held 100,000 files, until its room was back | 4.6 s |
+| The hot write's p99 in those 5 s; before | 57 ms; 5 ms |
+
+## A quota's slack in bytes
+
+The slack is a time, so its bytes follow the rate. Writers of 1 MiB calls began on an empty tree, twice each.
+
+| Quota, MiB | Overshoot of one writer, MiB | Of four |
+|---|---|---|
+| 16 | 15, 19 | 59, 67 |
+| 100 | 3, 4 | 6, 11 |
+| 1,000 | 2, 1 | 3, 14 |
+
+The first row is the burst that reaches the limit within one pause of 250 ms. All ended well within the second that is promised.

@@ -36,7 +36,7 @@ Later the same tool ran the whole peak on two sets, with one victim in each, on 
 | | `crash-each` | 422 | 597 |
 | | `crash-all` | 2,366 | 2,457 |
 
-The longest call leaves out frames, turns under a lock, releases and the removal of jobs, which are long with no fault. In another run, with 12 mounts, a healthy peak and then `crash` were stopped after four minutes in all, before the second had ended. Nobody has looked into that.
+The longest call leaves out frames, turns under a lock, releases and the removal of jobs, which are long with no fault. In another run, with 12 mounts, a healthy peak and then `crash` were stopped after four minutes in all, before the second had ended. [A later run](#the-run-that-did-not-end) explains that.
 
 ## What would shorten it
 
@@ -45,4 +45,8 @@ so we reckon that a lease of 0.4 s would lapse three times as often between two 
 
 ## What the tool cannot do
 
-It has no slow disk, and its `vanish` loses no unsynced write. The simulator has both. Its silent mount holds files and leases, but no file lock.
+It has no slow disk, and its `vanish` loses no unsynced write. The simulator has both. Its silent mount holds files and leases, but no file lock. [Separate machines](faults-on-separate-machines.md) had all three.
+
+## The run that did not end
+
+We ran `crash` with 12 mounts again, 2 ms apart, at a load average of 50 to 100. It ended after 171 s, of which **118 s went to making the library** and 17 s to healing and `fsck`. So two such runs do not fit in four minutes, and we saw no hang. `--library` shortens that.

@@ -7,7 +7,7 @@ How much of the peak do 600 mounts now get from twelve servers, what is the hot 
 
 ## The runs
 
-The build was d2c1a2aa, which also had [dozing](../unfinished/dozing.md) and [locked new files ahead](../unfinished/lock-ahead.patch). Both have been taken out since, and *before* is 069c2224. All 42 machines were virtual, with 8 cores, behind a tunnel in user space. Each run began cold and lasted 12 to 32 s.
+The build was d2c1a2aa, which also had [dozing](../unfinished/dozing.md) and [locked new files ahead](../decisions/hops-of-a-publish.md). Both have been taken out since, and *before* is 069c2224. All 42 machines were virtual, with 8 cores, behind a tunnel in user space. Each run began cold and lasted 12 to 32 s.
 They are single runs on the same hosts, and [the reports](fewer-rounds) have every kind. No call failed, and no answer was wrong. The last four columns are a call's mean time by itself, in ms.
 
 | Run | Served: all, worst kind | Hot write p50, ms | Its p99 | Stolen from a server: mean, worst | Hot read | Hot append | Rename | Publish |
@@ -41,4 +41,4 @@ They are single runs on the same hosts, and [the reports](fewer-rounds) have eve
 5. **A rename's 200 to 290 ms is about twelve such hops,** with its lookups and its wait for the kernel's one lock on renames. Neither its entries nor its rounds have been cut, and renames are most of all entries.
 6. **Through two failovers** no hot write took over 0.9 s by itself, but an append took 1.5 s, and a publish 2.5 s. The healthy run had calls of 1.2 s too. The p99 was four times the healthy one, where the aim is twice.
 
-Packets for each operation are the count to cut next: first looks at library files, notices, and the entries of renames. We held the cluster idle for ten minutes, behind a build that waited for a core.
+[A later trace](where-a-hop-goes.md) divides the hop. Packets for each operation are the count to cut next: first looks at library files, notices, and the entries of renames. We held the cluster idle for ten minutes, behind a build that waited for a core.

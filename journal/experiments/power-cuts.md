@@ -92,3 +92,17 @@ With syncs stubbed out on one set, the same checker reported 852 lost appends.
 | Renames a second under the single-server faults | 4,793 | 4,111 |
 
 So neither run quite reached the 5,000 renames a second that we had aimed for. The second had other machines and more mounts. In it, five calls that began 2 to 4 s after a whole set's restart took from 1 to 3.2 s, and we do not know why.
+
+## Under errands
+
+Sixteen mounts moved files and directories from 32 programs, while twelve replaced one name and others raced for names, all as fast as they could. Each server had an ext4 of its own, which a cut shut down without its journal.
+One run cut all twelve servers seven times, some with mounts or with a lost disk. The other cut one server of each set five times. A model wrote the loads and their checker before errands existed.
+
+| | a4ad545f, release | Just after e8cd2ecb, debug |
+|---|---|---|
+| Recorded calls | 50,907 | 45,938 |
+| Lost, stale, half done or failed without an excuse; findings of `fsck` | 0; 0 | 0; 0 |
+| **Calls of over 1 s with one server cut,** and the slowest | **18, 1.40 s** | **19, 1.36 s** |
+
+**So the promise of one second was missed in both.** The 32 cores had a load of 150 to 250 from other work, and the mounts made under 1,000 calls a second. That is the full rate of that machine, and far from the peak's.
+Nearly all the slow calls span a cut, and come in twos or threes on one mount, whose moves queue for the kernel's one lock. We did not repeat this on a quiet machine.

@@ -52,7 +52,7 @@ its 8 cores, half of them for the network's tunnel, and a client machine 1.6 to 
 The chart is of the third. A server lost power for 7 s, another was cut off for 8, a third paused for 6, and a fourth came back empty. Then a mount that was fighting for two hot files
 was killed, and another stopped. Only the healing stands out: there the p99 of a second was two to five times the healthy one, for about 7 s.
 
-![Hot write p99 in each second, through failures](../../docs/server-failure.svg)
+![Hot write p99 in each second, through failures](../../results/charts/server-failure.svg)
 
 With a file for each writer, 8 sets served 4.07 times what 2 did. With `peak` they kept up with 33,000 operations a second,
 where two volumes of 2 sets kept up with 16,300 and 8,100, so the target of three times is **missed** against the better.
@@ -143,7 +143,7 @@ These came after 0282c93. [Small files](small-files.md), [memory](memory.md) and
 
 ### More writers
 
-![Rate and p99 of manifest against the number of writers](../../docs/writers-manifest.svg)
+![Rate and p99 of manifest against the number of writers](../../results/charts/manifest-0.1.svg)
 
 Writes a second, and their p99: the median of three runs, at 613b91c. GlusterFS's runs were on another machine of
 the same kind, whose host was busier and whose floor was 22,700 to 23,300.
@@ -155,7 +155,7 @@ the same kind, whose host was busier and whose floor was 22,700 to 23,300.
 | 20 | 8,392, 5.1 ms | 814, 57.4 ms | 817, 56.0 ms | 252, 186.6 ms | 100, 436 ms |
 | 40 | 12,670, 7.4 ms | 842, 107.4 ms | 763, 120.0 ms | 256, 346.0 ms | 108, 814 ms |
 
-![Rate and p99 of log against the number of writers](../../docs/writers-log.svg)
+![Rate and p99 of log against the number of writers](../../results/charts/log-0.1.svg)
 
 | `log` writers | Sixfold | `eager` | First version | `per-op` | GlusterFS |
 |---|---|---|---|---|---|

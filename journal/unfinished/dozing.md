@@ -3,7 +3,7 @@
 Status: not in the product. It was built and taken out again, and is kept as [a patch](dozing.patch). The rest of this page describes that patch.
 
 Once it was exact it missed its figure, since a set with a followed directory still got half of the pings. It also cost the first call after a rest a round trip, which two tests of round trips forbid or count.
-Try it again once a mount can make its kernel forget the directories that no process uses.
+Try it again once a mount can make its kernel forget the directories that no process uses. Until then an idle mount sends nine pings a second to each set.
 
 ## The problem
 

@@ -7,20 +7,23 @@ Somebody who had not written the drives has killed, pulled, swapped, frozen, fil
 
 | Patch | What it does | What has been run |
 |---|---|---|
-| [stale-drive-status](stale-drive-status.patch) | Cures two false reports of `status`, neither of which puts data at risk. After a drive has gone back, a snapshot's sound fragments in a short segment count as "to be rebuilt" until the snapshot goes, and the server checkpoints every 2 s meanwhile. And a drive that has failed a write is called missing after its replacement, until a restart | Its two tests pass. Nobody has seen them fail without it, but a real run showed both reports |
-| [lean-entries](lean-entries.patch) | A large write sends 1.5 times its size. [Its entry](entries/lean-entries.md) has the design | The model and its three flaws, 850 seeds, about 130 of the simulator's tests, and one real run with kills, pauses and power cuts. Not the whole suite, no test of `tests/cluster`, and no check by anybody else |
+| [lean-entries](lean-entries.patch) | A large write sends 1.5 times its size. [Its entry](entries/lean-entries.md) has the design | The model and its three flaws, 850 seeds, about 130 of the simulator's tests, and one real run with kills, pauses and power cuts. Not the whole suite, no test of `tests/cluster`, and no check by anybody else. It changes the commit rule, so it stays out. It applies to 70717ab7 and passes Clippy there, but no test has run on that |
 
 ## Not done
 
-1. **Measure on a quiet machine,** with `scripts/time-drives`: at three sizes, on capped drives, and with `--hot`. Its rebuild of a drive and `--hot` have never been run to their end. Memory, start-up and the scrub have not been measured at three sizes.
-2. **Large rebuilds are bound by the thread that receives them.** Fetch fragments on the bulk connections, and decode their frames without a copy.
-3. Clients hedge a read after 50 ms, which a busy drive exceeds, and their reads of drives count in the disk time that pongs report.
-4. A store that has lost data reads all its fragments one step at a time, and so does the scrub. Both should use all drives at once.
+[The measurements](../experiments/drives-on-a-quiet-machine.md) have the figures and the attempts.
+
+1. **A hot write's p99 is 30 to 40 times its usual beside streams that run flat out** on the same mounts. Try it with mounts of its own first.
+2. **Large rebuilds are bound by the thread that receives them,** at 225 MB/s. Fetch fragments on the bulk connections. Small files reach 20,000 a second, of 25,000.
+3. **Cold reads get 45% of capped drives.** Keep a stream to four servers, and pace the scrub by what the drives can do.
+4. Verifying reads one row at a time. It should read a piece at once, as the paced scrub does, which in turn uses one drive at a time.
 5. A new flash does not adopt the pieces on its drives. That needs a list of pieces beside each segment.
-6. A drain took 62 s for 50 MB, probably because it waits for the next search of all rows, and loses its pieces whenever another drive has become even.
-7. The planted bugs `hold-no-streams`, `rebuild-in-any-order` and `repair-small-files-singly` have not been tried against their tests, nor have the two older ones of drives. The guide's lines for systemd have never been run.
-8. A checkpoint still holds the server's mutex for 10 ms, to take its 16,384 inodes.
-9. Only the simulator's runs with drives use `number_ranges`, and none damages an index in part.
+6. A checkpoint holds the server's mutex for 5 ms, to take its 16,384 inodes.
+7. On a very small disk, [a recovery may not fit](../bugs/room/jam.md).
+8. A server's memory [takes long to level off](../experiments/drift.md).
+9. Only the simulator's runs with drives use `number_ranges`, and none damages an index in part. The guide's lines for systemd have never been run.
+
+Each planted bug of drives fails its test, and so does each of snapshots or one of the first 22 seeds. `hold-no-streams` was not caught at first, since the test's streams were no faster than its drive. With twelve streams on a flash of only 16 MiB, the flash runs out for a moment even without that bug.
 
 ## A rare wait in healing
 

@@ -1,18 +1,22 @@
 # Hot files: what is left
 
 [Reads that pass writes, and opens that send nothing](../decisions/hot-files.md) have landed. Somebody who did not write them has read both and found no stale answer.
+So has [the wait of a notice for nearly synced entries](../decisions/gathering-for-notices.md), which only its author has read. [A trace](../experiments/where-hot-calls-wait.md) lists what is left in series.
 Seeds 13, 31, 41 and 52 caught the planted bug `read-the-bytes-of-an-entry-in-flight`.
 
 ## An old false error
 
 `so_is_every_history_of_mapped_stores_copies_and_asynchronous_calls` fails about once in 1,400 trials on overloaded cores, with `HISTORIES_SEED=2 HISTORIES_STEP=0 HISTORIES_SECONDS=110`. It does so on 71c2af3a too.
 A store at byte 0 of a file that is never empty gets `EFAULT`. In both histories that we read, its own machine appends at the same moment, another machine with stores truncates, and all calls stall for 0.8 s.
-That looks like `raise-behind-cut`, with an append for the second `ftruncate`, and with `keep_clear_of_cut` failing the page-in. The cause is not confirmed, and no known issue lists this form.
+That looks like `raise-behind-cut`, with an append for the second `ftruncate`, and with `keep_clear_of_cut` failing the page-in. The cause is not confirmed. The known issue is `store-beside-a-cut`.
 
 ## Next steps
 
-1. **`log` has 0.35 of the floor's rate, where the aim is 0.5.** An append takes 14 ms, and its round trips and half a round need about 10. We guess that the rest is the home's server, which writes to and reads from 43 sockets in turn in each round. Trace that.
-2. **Ask fewer servers when their audiences differ.** A holder that joins during a commit makes all five others repeat the whole round.
-3. **An append with its open misses its budget on most seeds.** Its test asks for 4.4 round trips at the 90th percentile. Seeds 0 to 5 gave 4.42, 4.32, 4.38, 4.47, 5.72 and 5.66, and two sent 80 requests too many.
-   A wider window of entries did not help. Something costs about every mount two more round trips now and then. Find that first.
-4. **Let a mount that leads heed its own notice,** with no message.
+[The last figures](../experiments/one-machine-against-the-last-release.md) miss every aim for hot files.
+
+1. **`log` misses half of the floor's rate.** A notice to 43 mounts takes 5.3 ms where a round trip takes 2. The home's server writes to each socket in turn, and each mount wakes three threads. Divide that time first.
+2. **`manifest` misses 0.8 of it.** A quarter of the crew's pause gains 15%. A pause that follows the length of the crew's sweeps would keep that gain, and stay as long at the peak. Nobody has built it.
+3. **Notices grow as the network gets quicker,** since a busy log sends one in each round trip. At 8 ms a mount of the peak gets 100 a second. Once other packets have been cut, try the trace's `X_EVERY` again, with several runs of each setting.
+4. **Tell only the holders that are left.** A holder that is slow, or that comes just before a round, makes five more servers tell all forty.
+5. **Several notices at once** would cure `silent-holders-add-up`.
+6. **Let a mount that leads heed its own notice,** with no message.

@@ -1,12 +1,7 @@
 # The mount's cost: what is left
 
-[Three small changes](../decisions/glances.md) have landed, and the glances were turned down. Of the following, only the two patches are built.
-
-## First
-
-1. Find the cause of [the zeroes in a sent log](../bugs/mount/zeroes-in-a-sent-log.md), which fail a test about once in a hundred runs under load.
-2. Restore [three savings](../decisions/needless-questions-withdrawn.patch) that were blamed for them. By the trace's count, they are up to 4 round trips of a publish and 3 of a published read.
-3. Measure [the bench's cheaper delay](delay-in-turns.patch) on a quiet machine, and land it.
+A mount still spends 1,300 µs and 12 requests on an operation of the peak. [Its profile](../experiments/a-mounts-profile.md) is flat, and three cuts of its wake-ups gained nothing.
+[The glances](../decisions/glances.md) were turned down. None of the following is built.
 
 ## Loans of names
 
@@ -23,7 +18,9 @@ Fewer requests are the only large saving in sight for a mount, and so loans come
 
 ## Smaller things
 
-- A cached answer still takes the engine's mutex, allocates, and runs as a task. The reader's own code was a fifth of the profile.
+- The first write to a new file that is open with `O_RDWR` needs a reference and a notice, which is 14 packets and more. No lease can cover that, since it guards against the mount's own write.
+- The kernel also asks twice for a name that has gone, and both lookups go to a busy directory.
+- A cached answer still takes the engine's mutex, allocates, and runs as a task. Its allocations and moves are 2% of the profile.
 - A read still looks at `/proc` if it is short, or has 256 bytes under the kernel's default limit. So does an append.
 - Every write that extends a file also raises the kernel's size, through two other threads. `note_written` begins that step as it waits for a cut the second time, before it has noted the writer. Leaving it out showed no gain, and was not tested for safety.
 - The lookup of a cold file looks at its caller, only to learn whether the bytes should come along. That is two in five of the peak's looks. A thread's last few calls could tell instead, for about 3% of a mount's time.

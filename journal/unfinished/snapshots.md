@@ -4,13 +4,18 @@ All are built. Their decisions say what each leaves: [the cut](../decisions/snap
 
 ## Next steps
 
-1. **Settle what they cost `lone`.** [Two series disagree](../experiments/cost-of-snapshots-and-quotas.md), and one is over the twentieth that is allowed.
-   [This patch](time-snapshots.patch) adds the script that timed the first.
-2. Time deleting a snapshot of millions of files, and a checkpoint that retires a huge file.
-3. Find the cause of two rare failures of `sixfold-sim --runs snapshots`, seen in 1,050 seeds: an errand that stalls (seed 330), and a needless mend (seed 1897, and 766 on an older build).
-   Neither gave a wrong answer, and neither has been traced. Seeds move with every change of timing.
-4. The checker [gives up on some histories](../bugs/checks/undecided-histories.md), and then fails the seed. Seed 2362 was one, and its snapshots were never compared.
-5. Test a relayed repair of a volume with snapshots.
-6. Run `scripts/planted-bugs snapshot`. Seeds once caught 7 of its 9, and the other two rely on the hostile mount's test.
-7. Run the model of kept versions with three entries: `cargo run --release -p sixfold-model kept`.
-8. Give files in snapshots and sealed trees handles that last. Test the gateways with a kernel's NFS client: version 4 has had only small writes, from `libnfs`.
+1. [Deleting a snapshot](../experiments/cost-of-snapshots-and-quotas.md#settled-in-turns) of 100,000 files raises the hot write's p99 tenfold while it lasts. The sweep drops 512 versions under the mutex at a time, which is our guess at the cause.
+   Nobody has timed one of millions, or a checkpoint that retires a huge file.
+2. A relayed repair [costs a stall of 3 s](../bugs/healing/relay-without-eras.md) after a cut that its server has missed.
+3. The checker [gives up on some histories](../bugs/checks/undecided-histories.md), and then fails the seed.
+4. Run the model of kept versions with three entries: `cargo run --release -p sixfold-model kept`.
+5. Give files in snapshots and sealed trees handles that last. Test the gateways with a kernel's NFS client: version 4 has had only small writes, from `libnfs`.
+
+## The needless mend
+
+About one in 1,200 seeds of `sixfold-sim --runs snapshots` fails with "a set that has not gone back was mended". We traced seeds 1258 and 1848 of a4ad545f, and snapshots play no part.
+In both, the debt that the set lacks is one that [`call_for_mend`](../../crates/fs/src/transaction/abandoned.rs) makes up on purpose. An intent has outlasted the place of its decider's record, as after a long partition, so nobody can tell an abort from a commit that a restore has undone.
+
+So the design and the checker disagree, and the design errs on the safe side. No answer was wrong. By the code, mounts can get `EIO` during that mend if the debt comes with the first audit on a new connection. A cure needs a decider that remembers more records.
+
+Seed 2049 of the same build had a `mkdir` stall for over 20 s, and was not traced.

@@ -8,13 +8,13 @@
 //! level = 4
 //! floor = 4
 //! signature = "c41f..."
-//! #3 issued_signature = "7be0..."
+//! issued_signature = "7be0..."
 //!
 //! [server_credentials]
 //! 3 = "07b3e1d09a6c4f28"
 //!
-//! #3 [issued]
-//! #3 9d1e6a0b7c55f2e4 = "farm"
+//! [issued]
+//! 9d1e6a0b7c55f2e4 = "farm"
 //! ```
 //!
 //! Every change raises the version, and is signed by the volume's authority. A node goes by the highest
@@ -111,22 +111,15 @@ struct Text {
     issued: BTreeMap<String, String>,
 }
 
-/// Begins each line of the record of credentials. To release 0.2.0 those are comments, so it reads far enough to say that it is too old.
-const RECORD_MARK: &str = "#3 ";
-
-fn with_record_marked(text: &str) -> String {
-    let mut is_in_table = false;
-    String::from_iter(text.split_inclusive('\n').flat_map(|line| {
-        is_in_table |= line == "[issued]\n";
-        [if is_in_table || line.starts_with("issued_signature =") { RECORD_MARK } else { "" }, line]
-    }))
-}
-
-/// A comment may begin with the mark too.
-fn record_in(line: &str) -> Option<&str> {
-    let record = line.strip_prefix(RECORD_MARK)?;
-    let key = record.split('=').next()?.trim();
-    (["[issued]", "issued_signature"].contains(&key) || key.parse::<CredentialId>().is_ok()).then_some(record)
+/// The record of credentials in a file from release 0.2.0, which hid it from older programs in comments that begin with `#3 `.
+fn hidden_record(file: &str) -> Option<Text> {
+    let entries = |part: &str| -> BTreeMap<String, String> {
+        let marked = part.lines().filter_map(|line| line.trim_start().strip_prefix("#3 "));
+        marked.flat_map(|line| toml::from_str::<BTreeMap<_, _>>(line).unwrap_or_default()).collect()
+    };
+    let mut issued = entries(file.split_once("#3 [issued]")?.1);
+    issued.retain(|key, _| key.parse::<CredentialId>().is_ok());
+    Some(Text { issued, issued_signature: entries(file).remove("issued_signature"), ..Text::default() })
 }
 
 /// A release from before levels refuses a file that names one.
@@ -207,8 +200,7 @@ impl Volume {
     /// Writes a volume file, and syncs it.
     pub fn save(&self, path: &Path) -> Result<(), VolumeError> {
         let text = toml::to_string_pretty(&Text::from(self.clone())).expect("strings and numbers encode");
-        replace_file(path, &with_record_marked(&text), 0o644)
-            .map_err(|cause| VolumeError::from(cause).in_file(path))
+        replace_file(path, &text, 0o644).map_err(|cause| VolumeError::from(cause).in_file(path))
     }
 
     /// The next version, in which the servers have these addresses. Added sets take no inodes until they are opened.
@@ -436,9 +428,13 @@ impl Volume {
         self.addresses.get(usize::from(server.0)).map(String::as_str)
     }
 
-    fn parse(text: &str) -> Result<Self, VolumeError> {
-        let lines = text.split_inclusive('\n').map(|line| record_in(line).unwrap_or(line));
-        toml::from_str::<Text>(&String::from_iter(lines))?.try_into()
+    fn parse(file: &str) -> Result<Self, VolumeError> {
+        let text: Text = toml::from_str(file)?;
+        match hidden_record(file).filter(|_| text.issued.is_empty()) {
+            Some(Text { issued, issued_signature, .. }) => Text { issued, issued_signature, ..text },
+            None => text,
+        }
+        .try_into()
     }
 
     fn next(&self) -> Self {
@@ -594,9 +590,15 @@ mod tests {
     #[test]
     fn a_comment_may_begin_like_the_record_of_credentials() {
         let volume = Volume::parse(GOOD).unwrap().with_issued([(CredentialId(1), "farm".into())]).unwrap();
-        let text = with_record_marked(&toml::to_string_pretty(&Text::from(volume)).unwrap());
-        let commented = Volume::parse(&format!("#3 racks in room B\n{text}#3 spares = 2\n")).unwrap();
-        assert_eq!(Vec::from_iter(commented.issued()), [(CredentialId(1), "farm")]);
+        let volume = volume.signed_by(|_| Some("7be0".into()));
+        let text = toml::to_string_pretty(&Text::from(volume.clone())).unwrap();
+        let hidden = text.replace("\nissued_", "\n#3 issued_").replace("\n[issued]\n", "\n#3 [issued]\n#3 ");
+        assert!(toml::from_str::<Text>(&hidden).unwrap().issued.is_empty());
+        let comments = "#3 racks in room B\n#3 spares = 2\n#3 [issued]\n#3 0000000000000002 = the old farm\n";
+        let lookalikes = "#3 issued_signature = \"00\"\n#3 0000000000000002 = \"other\"\n";
+        for (text, comments) in [(&text, comments), (&hidden, comments), (&text, lookalikes)] {
+            assert_eq!(Volume::parse(&format!("{comments}{text}{comments}")).unwrap(), volume);
+        }
     }
 
     #[test]

@@ -772,3 +772,36 @@ fn a_server_that_is_busy_stops_reading_before_small_requests_fill_its_memory() {
     let waiting = server.with(|tally| tally.most) * size_of::<Event>();
     assert!(waiting < 32 << 20, "{} MiB", waiting >> 20);
 }
+
+/// Answers each request with the most that it has been given in one run.
+#[derive(Default)]
+struct Reporter(Tally, Vec<Action>);
+
+impl Machine<Sixfold> for Reporter {
+    fn handle(&mut self, event: Event) {
+        if let Event::Request(link, _) = event {
+            self.0.handle(event);
+            self.1.push(Action::Reply(link, Reply::Referenced(self.0.most as u64)));
+        }
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        actions.append(&mut self.1);
+        self.0.run(actions)
+    }
+}
+
+/// A home's pings leave only when its turn ends.
+#[test]
+fn a_burst_of_requests_takes_a_delegate_many_short_turns() {
+    const BURST: u64 = 50_000;
+    let (listener, address) = port();
+    let server = ServerIo::new(listener).delegate(Reporter::default(), |_| true);
+    let _running = server.start(Tally::default(), &access(volume(&address), Role::Server(SERVER))).unwrap();
+    let client = Node::client(&address);
+    client.act((0..BURST).map(numbered));
+    for _ in 0..=BURST {
+        let Event::Reply(_, Reply::Referenced(most)) = client.next() else { panic!("the link has ended") };
+        assert!(most <= 1024, "one turn had {most} requests");
+    }
+}

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sixfold_log::{Admission, Config, HardWait, Leader};
+use sixfold_log::{Config, GatePlace, HardWait, Leader};
 use sixfold_protocol::audit::Debts;
 use sixfold_protocol::id::ProjectId;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
@@ -22,13 +22,12 @@ use sixfold_protocol::message::Mode;
 use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::timing::{ROOM_POLL, ROOM_WAIT_MAX};
 use sixfold_protocol::validate::Sender;
-use sixfold_protocol::{Clock, InodeId, Instant, LogError, SetId};
+use sixfold_protocol::{Clock, InodeId, Instant, LogError, SetId, is_planted};
 
 pub use self::file::{Capacity, Open};
 pub use self::lookup::{Detail, Found};
 pub use self::names::{NewInode, Opened};
 pub use self::references::{Notice, Reference};
-pub use self::rename::Rename;
 pub use self::turns::{ASKS_FOR_CUTS, ASKS_FOR_HOLDS};
 use crate::behind::Behind;
 use crate::bookmarks::Bookmarks;
@@ -57,8 +56,8 @@ pub struct Client {
     project: Option<ProjectId>,
     is_fenced: bool,
     pass: Option<Pass>,
-    /// The calls are steps of a larger one, which has been admitted as a whole.
-    is_admitted: bool,
+    /// The calls are steps of a larger one, which has passed the gates as a whole.
+    has_passed_gates: bool,
     /// The sets on whose answers the calls rest.
     rests_on: Vec<SetId>,
     debts: Debts,
@@ -100,7 +99,7 @@ impl Client {
             project: None,
             is_fenced: false,
             pass: None,
-            is_admitted: false,
+            has_passed_gates: false,
             rests_on,
             debts: Debts::new(),
             wants_receipts: false,
@@ -120,7 +119,7 @@ impl Client {
             project: self.project,
             is_fenced: self.is_fenced,
             pass: self.pass,
-            is_admitted: self.is_admitted,
+            has_passed_gates: self.has_passed_gates,
             rests_on: self.rests_on.clone(),
             debts: self.debts.clone(),
             wants_receipts: self.wants_receipts,
@@ -167,9 +166,9 @@ impl Client {
         Self { far_votes: Some(Arc::new(votes)), ..self }
     }
 
-    /// The same client, whose calls are the steps of an errand. Its mount has been admitted for them all.
+    /// The same client, whose calls are the steps of an errand. Its mount has passed the gates for them all.
     pub(crate) fn on(self, errand: Arc<Errand>) -> Self {
-        Self { errand: Some(errand), is_admitted: true, ..self }
+        Self { errand: Some(errand), has_passed_gates: true, ..self }
     }
 
     pub(crate) fn errand(&self) -> Option<&Errand> {
@@ -189,11 +188,17 @@ impl Client {
     }
 
     /// Waits until the servers have room for a call of several steps on these `inodes`. Returns a clone to make the steps
-    /// with, and the admissions to keep until the call ends. A step must not wait again, since others may be waiting for it.
-    pub(crate) async fn admit_steps(&self, inodes: &[InodeId]) -> Result<(Self, Vec<Admission<InodeState>>)> {
-        let admissions =
-            if self.is_admitted { Vec::new() } else { self.admit(inodes, Mode::Exclusive).await? };
-        Ok((Self { is_admitted: self.is_admitted || !inodes.is_empty(), ..self.clone() }, admissions))
+    /// with, and the places to keep until the call ends. A step must not wait again, since others may be waiting for it.
+    pub(crate) async fn enter_gates_for_steps(
+        &self,
+        inodes: &[InodeId],
+    ) -> Result<(Self, Vec<GatePlace<InodeState>>)> {
+        let places = if self.has_passed_gates {
+            Vec::new()
+        } else {
+            self.enter_gates(inodes, Mode::Exclusive).await?
+        };
+        Ok((Self { has_passed_gates: self.has_passed_gates || !inodes.is_empty(), ..self.clone() }, places))
     }
 
     /// Whether this client reaches enough servers of a set to write there.
@@ -341,15 +346,17 @@ impl Client {
         match self.errand() {
             // The home has rights there that its mount lacks.
             Some(_) if inode.is_counter() => return Err(Error::NotPermitted),
-            Some(errand) if request.answer.is_some() => {
+            Some(errand)
+                if request.answer.is_some() && !is_planted!("transaction-16-decide-in-the-homes-name") =>
+            {
                 errand.check_home(self)?;
                 return errand.decide(request, self.confirm_far_votes().await?).await;
             }
             _ => {}
         }
         let properties = request.op.properties();
-        let _admissions = match properties.needs_admission() && !self.is_admitted {
-            true => self.admit(&[inode], properties.mode()).await?,
+        let _gate_places = match properties.needs_gate_place() && !self.has_passed_gates {
+            true => self.enter_gates(&[inode], properties.mode()).await?,
             false => Vec::new(),
         };
         request.is_guarded = self.is_fenced && request.is_guarded && self.file_locks().may_be_relied_on();

@@ -90,7 +90,7 @@ pub enum Conflict {
     Sticky(InodeId),
     /// The directory no longer hands down the group or the access list that the new inode was given.
     GroupChanged,
-    /// Transactions that the present permissions have let through are still under way, or a directory has no room for a hold.
+    /// Transactions that the present permissions have let through are still under way, or a directory has no room for an earmark.
     Busy,
     /// This intent is in the way, and is not worth waiting for any longer.
     Blocked(Box<Intent>),

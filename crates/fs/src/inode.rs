@@ -14,7 +14,7 @@ use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, STRIPE, ServerI
 
 use crate::access_list::Lists;
 pub use crate::numbers::{Count, Numbering};
-use crate::ops::{DecodedLocks, Edit, Lulls, PageHolder, Scribe, Seal, TurnId};
+use crate::ops::{DecodedLocks, Edit, Lulls, PageHolder, Scribe, TurnId};
 use crate::pointer::PackedSum;
 
 /// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.
@@ -190,6 +190,20 @@ pub enum Life {
     Alive(Attrs),
     /// Deleted. It has no items or stripes.
     Gone,
+}
+
+/// How much of an inode can no longer change. It only ever rises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub enum Seal {
+    /// Anything can.
+    #[default]
+    None,
+    /// Only its own names can, and with them its link count and ctime.
+    Top,
+    /// Nothing can, since its only name is in a sealed directory.
+    Fixed,
+    /// It was the top of a tree that is now being removed. No program enters it.
+    Ending,
 }
 
 /// What `stat` shows.

@@ -2,20 +2,22 @@
 //!
 //! A listing itself fetches only names, because globs and searches for modules want no more. It leaves a note of each
 //! page that it gave. The first lookup of an entry that is not cached then fetches the attributes of that entry's whole page.
-//! And once a program has begun to read a second file of the page, the small files after it are read ahead.
+//! In a directory that others keep changing it takes two lookups in a row, since their writes would recall all those leases.
+//! And once a program reads one file of the page just after another, the small files after it are read ahead.
 //!
 //! A program that lists one subdirectory after another is on a **walk**. The directories that it has yet to enter are fetched
 //! ahead, with their attributes if it has wanted any.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::{join_all, select};
 use parking_lot::Mutex;
 use sixfold_log::COPY_BYTES;
-use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::Timeout;
+use sixfold_protocol::{InodeId, Instant};
 
 use crate::Client;
 use crate::inode::{Attrs, Kind};
@@ -37,6 +39,8 @@ const UNENTERED_MAX: usize = 1024;
 const READ_AHEAD_FILES: usize = 8;
 /// The most that is read ahead in one page. It is a quarter of the smallest usual cache.
 const READ_AHEAD_BYTES_MAX: u64 = 16 << 20;
+/// A program that is slower than this has little to gain, and reads that are further apart may have nothing in common.
+const NEXT_READ_WITHIN: Duration = Duration::from_millis(200);
 /// How long a lookup waits for the attributes of the entries that were listed with its name.
 const PAGE_WITHIN: Timeout = Timeout::new(200, 3);
 
@@ -47,6 +51,8 @@ pub(crate) struct Listings {
     /// The pages whose attributes were fetched last, the newest first.
     unread: Mutex<VecDeque<UnreadPage>>,
     walk: Mutex<Walk>,
+    /// The directory of the last entry that was not cached, and until when another counts as the next.
+    last_miss: Mutex<Option<(InodeId, Instant)>>,
 }
 
 #[derive(Default)]
@@ -92,7 +98,7 @@ struct UnreadPage {
     files: Vec<InodeId>,
     /// Those that nobody has asked for yet.
     left: VecDeque<InodeId>,
-    first_read: Option<InodeId>,
+    last_read: Option<(InodeId, Instant)>,
 }
 
 impl Listings {
@@ -124,14 +130,20 @@ impl Listings {
     /// Caches the attributes of the entries that were listed with `name`, unless that has been tried. Errors are left for
     /// the calls that need those attributes to meet, and so are long waits: other entries may be on a set that is down.
     pub(crate) async fn fetch_page(&self, client: &Client, dir: InodeId, name: &[u8]) {
-        let Some(after) = self.take_page(dir, position_of(name)) else { return };
+        let Some(after) = self.page_of(dir, position_of(name)) else { return };
+        let (now, patience) = (client.now(), client.allow(PAGE_WITHIN, dir.set()));
+        let last = self.last_miss.lock().replace((dir, now + patience));
+        if !(client.is_cached(dir) || last.is_some_and(|(other, until)| other == dir && now < until)) {
+            return;
+        }
+        self.listed.lock().remove(&(dir, after));
         self.walk.lock().wants_attrs = true;
         let (fetcher, (end, ended)) = (client.clone(), oneshot::channel());
         client.spawn(async move {
             fetcher.listings().fetch_attrs(&fetcher, dir, after).await;
             _ = end.send(());
         });
-        select(ended, pin!(client.sleep(client.allow(PAGE_WITHIN, dir.set())))).await;
+        select(ended, pin!(client.sleep(patience))).await;
     }
 
     async fn fetch_attrs(&self, client: &Client, dir: InodeId, after: u64) {
@@ -157,7 +169,7 @@ impl Listings {
         if !files.is_empty() {
             let mut unread = self.unread.lock();
             unread.truncate(UNREAD_PAGES_MAX - 1);
-            unread.push_front(UnreadPage { left: files.clone().into(), files, first_read: None });
+            unread.push_front(UnreadPage { left: files.clone().into(), files, last_read: None });
         }
     }
 
@@ -166,7 +178,11 @@ impl Listings {
         let mut unread = self.unread.lock();
         let Some(page) = unread.iter_mut().find(|page| page.files.contains(&file)) else { return };
         page.left.retain(|&other| other != file);
-        let is_second = *page.first_read.get_or_insert(file) != file;
+        let now = client.now();
+        let is_second = page
+            .last_read
+            .replace((file, now))
+            .is_some_and(|(last, at)| last != file && now - at < NEXT_READ_WITHIN);
         let mut walk = self.walk.lock();
         walk.wants_contents |= is_second && walk.steps >= WALK_STEPS_MIN;
         if is_second || walk.wants_contents {
@@ -179,9 +195,7 @@ impl Listings {
         unread.retain(|page| !page.left.is_empty());
     }
 
-    fn take_page(&self, dir: InodeId, position: u64) -> Option<u64> {
-        let mut pages = self.listed.lock();
-        let page = *pages.range((dir, 0)..(dir, position)).next_back()?;
-        pages.take(&page).map(|(_, after)| after)
+    fn page_of(&self, dir: InodeId, position: u64) -> Option<u64> {
+        self.listed.lock().range((dir, 0)..(dir, position)).next_back().map(|(_, after)| *after)
     }
 }

@@ -10,7 +10,6 @@ mod warden;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::Deserialize;
 use sixfold_protocol::id::ProjectId;
 use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::{InodeId, LogError, wire};
@@ -18,41 +17,10 @@ use sixfold_protocol::{InodeId, LogError, wire};
 use self::accounts::Accounts;
 pub use self::warden::Warden;
 use crate::ops::{EditQuotas, Label, Operation, ReadQuotas};
-pub use crate::ops::{Project, Quotas, Stage, UNLIMITED};
+pub use crate::ops::{Order, Project, Quotas, Report, Stage, UNLIMITED};
 use crate::{Capacity, Client, Error, Result, tree};
 
 const NEWS_POLL: Duration = Duration::from_millis(20);
-
-/// What an administrator asks about a directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub enum Order {
-    /// Changes nothing. It is about the nearest quota around the directory.
-    Show,
-    /// Sets the limits that are given, and gives the directory a quota if it has none.
-    #[expect(missing_docs, reason = "see `Project`")]
-    Limit { bytes: Option<u64>, files: Option<u64> },
-    /// Has the servers go through the tree again.
-    Recount,
-    /// Takes the quota away.
-    Remove,
-    /// Changes nothing. It is about the quota with the next id, wherever that is.
-    Next(ProjectId),
-}
-
-/// A quota and its use.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct Report {
-    /// Its id.
-    pub id: ProjectId,
-    /// Its top and its limits.
-    pub project: Project,
-    /// The data in the tree, in whole stripes.
-    pub bytes: u64,
-    /// The inodes in the tree, with its top.
-    pub files: u64,
-    /// Where the top is in the volume, if any path leads there.
-    pub path: Option<String>,
-}
 
 /// Carries an order out, and reports on its quota. It fails with [`Error::NotFound`] if there is none.
 pub async fn obey(client: &Client, dir: InodeId, order: Order) -> Result<Report> {

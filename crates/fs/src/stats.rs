@@ -10,7 +10,7 @@ sixfold_log::counts! {
     transactions_retried,
     /// Replaces and unlinks that took a place behind another.
     transactions_queued,
-    /// Places whose victim was another than they had taken it for.
+    /// Places whose victim had not voted beside the source.
     victims_changed,
     /// Other clients' transactions that this one aborted.
     transactions_aborted,

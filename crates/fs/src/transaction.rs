@@ -7,10 +7,10 @@ mod abandoned;
 mod ancestry;
 mod attempt;
 mod change;
+mod earmarks;
 mod errand;
 mod far_votes;
 mod hints;
-mod holds;
 mod lines;
 mod outage;
 mod pause;
@@ -29,11 +29,11 @@ pub(crate) use self::abandoned::get_past;
 pub use self::abandoned::{conclude, resolve_abandoned_if};
 pub use self::ancestry::DEPTH_MAX;
 use self::attempt::Attempt;
-pub use self::change::Change;
+pub use self::change::{Change, Rename};
+use self::earmarks::Earmarks;
 pub(crate) use self::errand::Errand;
 pub(crate) use self::far_votes::FarVotes;
 use self::hints::Hints;
-use self::holds::Holds;
 use self::lines::Lines;
 use self::outage::LastRefusal;
 pub(crate) use self::pause::Pause;
@@ -43,9 +43,9 @@ use crate::ops::{AwaitResolved, Edit, Heritage, RunErrand, SetName};
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
-/// A call holds its names once a directory has found it outdated, or once so many attempts have failed in other ways.
-const HOLD_AFTER: u32 = 3;
-/// A client drives a call to its end once so many errands, and spells of its own, have come to nothing. It may then hold
+/// A call earmarks its names once a directory has found it outdated, or once so many attempts have failed in other ways.
+const EARMARK_AFTER: u32 = 3;
+/// A client drives a call to its end once so many errands, and spells of its own, have come to nothing. It may then earmark
 /// a name for its round trips, so no passing trouble of a home may bring a whole crowd this far.
 const HANDOVERS_MAX: u32 = 8;
 /// The low bits of a rank are random. They order the calls that began within the same millisecond.
@@ -214,9 +214,9 @@ async fn drive<F: Future<Output = Result<Transaction>>>(
     rank: u64,
     stamina: Stamina,
 ) -> Result<()> {
-    // A change without `names` makes calls of its own to plan, so only its attempts are admitted as wholes.
-    let (client, _admissions) =
-        &client.admit_steps(&Vec::from_iter(names.iter().map(|(dir, _)| *dir))).await?;
+    // A change without `names` makes calls of its own to plan, so only its attempts pass the gates as wholes.
+    let (client, _gate_places) =
+        &client.enter_gates_for_steps(&Vec::from_iter(names.iter().map(|(dir, _)| *dir))).await?;
     let Coordinator { hints, last_refusal, .. } = client.coordinator();
     let mut outcome = last_refusal.repeat(client, dir.set()).await;
     if outcome.is_ok() {
@@ -236,7 +236,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     stamina: Stamina,
 ) -> Result<()> {
     let look_up = || try_join_all(names.iter().map(|(dir, name)| client.entry(*dir, name)));
-    let (mut holds, mut turn) = (Holds::new(client), lessons.await_turn(client).await?);
+    let (mut earmarks, mut turn) = (Earmarks::new(client), lessons.await_turn(client).await?);
     let mut are_hints = hints.is_some() && !names.is_empty();
     let mut entries = if let Some(hints) = hints { hints } else { look_up().await? };
     if stamina == Stamina::UnlessContended && errand::has_rivals(client, names, &entries) {
@@ -255,7 +255,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
         let attempt = async {
             let transaction = plan(entries.clone()).await?;
             (is_planned, places) = (true, transaction.places());
-            let (client, _admissions) = &client.admit_steps(&[transaction.target.0]).await?;
+            let (client, _gate_places) = &client.enter_gates_for_steps(&[transaction.target.0]).await?;
             let attempt = Attempt::new(client, transaction, &lessons, turn.as_ref());
             let outcome = if is_rehearsal { Err(attempt.rehearse().await) } else { attempt.run().await };
             outcome.map_err(Error::not_found_if_gone)
@@ -293,10 +293,12 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
             return Err(refusal.unwrap_or(Error::Conflict(Conflict::Aborted)));
         }
         turn = lessons.await_turn(client).await?;
-        // A call that goes on losing lays its holds anew, since somebody may have taken them for abandoned. But those that
+        // A call that goes on losing lays its earmarks anew, since somebody may have taken them for abandoned. But those that
         // share a line must not hold each other up, or they would never commit together again.
-        if !has_shared && (was_outdated || lessons.losses.is_multiple_of(HOLD_AFTER)) {
-            holds.lay(unless_planted!(&places, "transaction-12-hold-no-name", &[]), lessons.rank).await?;
+        if !has_shared && (was_outdated || lessons.losses.is_multiple_of(EARMARK_AFTER)) {
+            earmarks
+                .lay(unless_planted!(&places, "transaction-12-earmark-no-name", &[]), lessons.rank)
+                .await?;
         }
         let before = std::mem::replace(&mut entries, look_up().await?);
         if was_outranked || before != entries {
@@ -336,7 +338,7 @@ impl Lessons {
         }
     }
 
-    /// The attempt's own intents are on their way out by now, so it may wait for anything. The call's holds stay, but only
+    /// The attempt's own intents are on their way out by now, so it may wait for anything. The call's earmarks stay, but only
     /// lower ranks wait for those.
     async fn learn(&mut self, client: &Client, conflict: Conflict) -> Result<()> {
         self.losses += 1;

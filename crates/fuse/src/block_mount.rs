@@ -24,13 +24,13 @@ use rustix::fs::{
     AtFlags, CWD, FileType, MemfdFlags, Mode, StatxFlags, makedev, memfd_create, mknodat, statx, symlinkat,
 };
 use rustix::mount::{MountFlags, UnmountFlags, unmount};
-use rustix::process::{PidfdFlags, fchdir, getegid, geteuid, getpid, pidfd_open};
+use rustix::process::{fchdir, getegid, geteuid};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use sixfold_protocol::IO_BYTES_MAX;
 
-use crate::kernel::{behaviour, give_up_descriptors, page_bytes};
-use crate::mount_point::{Device, device_of, mount_nowhere};
-use crate::{DEVICE, Options};
+use crate::Options;
+use crate::devices::{DEVICE, Device, device_of, mount_nowhere};
+use crate::kernel::{behaviour, give_up_descriptors, hold_mount_namespace, page_bytes};
 
 const NAME: &str = "device";
 const LOOP_MAJOR: u32 = 7;
@@ -206,13 +206,4 @@ struct MountRequest {
     spare: u32,
     id: u64,
     fields: u64,
-}
-
-/// Lasts as long as this thread's table of descriptors.
-pub(crate) fn hold_mount_namespace() {
-    const PIDFD_GET_MNT_NAMESPACE: libc::Ioctl = 0xFF03;
-    if let Ok(process) = pidfd_open(getpid(), PidfdFlags::empty()) {
-        // SAFETY: this takes no argument, and the descriptor that it gives is never closed.
-        unsafe { libc::ioctl(process.as_raw_fd(), PIDFD_GET_MNT_NAMESPACE, 0) };
-    }
 }

@@ -1,6 +1,6 @@
 //! The **fd keeper**, a small process that acts for a mount which is paused, starved or dead.
 //!
-//! - It shuts the [fence](crate::fence) at the time that the mount has last set, and puts each [read that waits](readers) to the mount.
+//! - It shuts the [turnstile](crate::turnstile) at the time that the mount has last set, and puts each [read that waits](readers) to the mount.
 //! - It [drops the pages](sweep) that the mount has failed to drop in time, or [cannot drop any more](spares).
 //! - It holds the device, so that the calls on a killed mount wait until nothing that the mount sent can take effect. A change
 //!   that is on its way to a home outlives its client for a while. If its call failed at once, another machine could read the
@@ -145,8 +145,8 @@ impl FdKeeper {
         Ok((Self { dismissal, parent, estate, erected }, LastWill(Some(Arc::new(Slots::new(will).into())))))
     }
 
-    /// Waits until the keeper has put the fence up. The mount must be answering by then, but open no file.
-    pub(crate) fn await_fence(&self) -> io::Result<()> {
+    /// Waits until the keeper has put the turnstile up. The mount must be answering by then, but open no file.
+    pub(crate) fn await_turnstile(&self) -> io::Result<()> {
         let mut errno = [0];
         (&self.erected).read_exact(&mut errno)?;
         if errno != [0] {
@@ -174,7 +174,7 @@ impl Estate {
         loop {
             match dismissed.recv_timeout(REPLACED_WITHIN) {
                 // After `umount -f`, files can still be open.
-                Ok(()) if self.fence_falls() => {
+                Ok(()) if self.turnstile_falls() => {
                     return drop(keeper.kill().and_then(|()| keeper.wait()));
                 }
                 Ok(()) | Err(RecvTimeoutError::Disconnected) => return,
@@ -200,7 +200,7 @@ impl Estate {
     }
 
     /// An unmount ends the connection just before it removes the marks.
-    fn fence_falls(&self) -> bool {
+    fn turnstile_falls(&self) -> bool {
         let proc = File::open("/proc").ok();
         (0..50).any(|_| {
             thread::sleep(Duration::from_millis(1));

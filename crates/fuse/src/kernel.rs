@@ -29,8 +29,8 @@ pub(crate) use self::privileges::missing_privilege;
 pub(crate) use self::probes::{behaviour, probe};
 pub(crate) use self::refresher::Goal;
 pub(crate) use self::terms::{OPEN_FLAGS, REQUEST_PAGES, may_fill_a_request, negotiate, page_bytes};
-pub(crate) use self::waiters::give_up_descriptors;
-use crate::mount_point::Device;
+pub(crate) use self::waiters::{give_up_descriptors, hold_mount_namespace};
+use crate::devices::Device;
 
 /// The kernel that the volume is mounted on. A call about a node that it has forgotten does nothing.
 pub(crate) trait Kernel: Send + Sync {
@@ -84,11 +84,11 @@ pub(crate) trait Kernel: Send + Sync {
         self.goal_of(thread).is_some()
     }
 
-    /// Whether a file that is opened now has the [fence](crate::fence) before it.
-    fn has_fence(&self) -> bool;
+    /// Whether a file that is opened now has the [turnstile](crate::turnstile) before it.
+    fn has_turnstile(&self) -> bool;
 
-    /// Lets the fence be open until then, and has it shut then even if the mount does not run.
-    fn shut_fence_at(&self, time: Instant);
+    /// Lets the turnstile be open until then, and has it shut then even if the mount does not run.
+    fn shut_turnstile_at(&self, time: Instant);
 
     /// Likewise has all pages under shared leases dropped then.
     fn keep_shared_pages_until(&self, time: Instant);

@@ -6,6 +6,7 @@
 mod fate;
 mod holders;
 mod list;
+mod local_locks;
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};

@@ -10,7 +10,6 @@ use sixfold_fs::Client;
 
 use crate::Options;
 use crate::fd_keeper::LastWill;
-use crate::fence::Fence;
 use crate::handles::Handles;
 use crate::hard::HardRequests;
 use crate::kernel::Kernel;
@@ -19,6 +18,7 @@ use crate::nodes::Nodes;
 use crate::ops::{LongWrites, SplicedCopies};
 use crate::pages::PageCache;
 use crate::quirks::{KernelTree, ProcReaders};
+use crate::turnstile::Turnstile;
 
 /// A thousand mounts that share a credential then stay within a server's limit on references.
 const UNUSED_DIRECTORIES_MAX: usize = 8192;
@@ -33,7 +33,7 @@ pub(crate) struct Mount {
     pub(crate) handles: Arc<Handles>,
     pub(crate) meter: Meter,
     pub(crate) will: LastWill,
-    pub(crate) fence: Arc<Fence>,
+    pub(crate) turnstile: Arc<Turnstile>,
     pub(crate) squashes_root: bool,
     pub(crate) serves_hidden_calls: bool,
     pub(crate) is_read_only: bool,
@@ -92,7 +92,7 @@ impl Mount {
             uses: Default::default(),
 
             snapshots: crate::snapshots::Snapshots::new(&client),
-            fence: Fence::new(&client, kernel.clone()),
+            turnstile: Turnstile::new(&client, kernel.clone()),
             client,
             kernel,
             proc,
@@ -134,7 +134,7 @@ impl Mount {
 
     /// The kernel hands back so many lookups of a node.
     pub(crate) fn forget(&self, node: INodeNo, lookups: u64) {
-        if crate::snapshots::is_frozen(node) {
+        if crate::frozen::is_frozen(node) {
             return self.snapshots.forget(node, lookups);
         }
         let mut table = self.nodes.lock();

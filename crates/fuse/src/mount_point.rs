@@ -8,21 +8,17 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstatfs, open, openat, statx};
+use rustix::fs::{CWD, Mode, OFlags, fstatfs, open, openat};
 use rustix::io::{Errno, retry_on_intr};
-use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, UnmountFlags, fsconfig_create, fsconfig_set_flag,
-    fsconfig_set_string, fsmount, fsopen, unmount,
-};
+use rustix::mount::{UnmountFlags, unmount};
 
 use crate::block_mount::LoopDevice;
+use crate::devices::{Device, device_of, mount_nowhere};
+use crate::mount_table;
 
 /// Where the FUSE control file system is usually mounted.
 pub(crate) const CONTROL: &str = "/sys/fs/fuse/connections";
 const CONTROL_MAGIC: rustix::fs::FsWord = 0x6573_5543;
-
-/// A file system's major and minor device numbers.
-pub(crate) type Device = (u32, u32);
 
 /// Where a volume was mounted.
 pub(crate) struct MountPoint {
@@ -99,9 +95,9 @@ impl Top {
     /// What the table of mounts says that it was mounted from.
     pub(crate) fn source(&self) -> Option<String> {
         let ((major, minor), table) = (self.device().ok()?, fs::read("/proc/self/mountinfo").ok()?);
-        let (device, table) = (format!("{major}:{minor}"), String::from_utf8_lossy(&table));
-        let row = table.lines().find(|row| row.split(' ').nth(2) == Some(&device))?;
-        row.split_once(" - ")?.1.split(' ').nth(1).map(String::from)
+        let device = format!("{major}:{minor}");
+        let row = mount_table::rows(&table).find(|row| row.device == device.as_bytes())?;
+        Some(String::from_utf8_lossy(row.source).into())
     }
 
     /// Whether the process that served it is gone.
@@ -124,26 +120,6 @@ impl Top {
             result => Ok(result?),
         }
     }
-}
-
-/// With an empty mask the kernel sends no request, which there may be nobody to answer.
-pub(crate) fn device_of(from: impl AsFd, path: impl AsRef<Path>) -> rustix::io::Result<Device> {
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    statx(from, path.as_ref(), flags, StatxFlags::empty()).map(|it| (it.stx_dev_major, it.stx_dev_minor))
-}
-
-/// The top of a mount that is attached nowhere, and goes with the descriptor. An option with no value is a flag.
-pub(crate) fn mount_nowhere(kind: &str, options: &[(&str, &str)]) -> rustix::io::Result<OwnedFd> {
-    let context = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
-    for &(key, value) in options {
-        if value.is_empty() {
-            fsconfig_set_flag(&context, key)
-        } else {
-            fsconfig_set_string(&context, key, value)
-        }?;
-    }
-    fsconfig_create(&context)?;
-    fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())
 }
 
 /// The file that aborts a connection, unless nothing uses that mount any more. The descriptor stays with this

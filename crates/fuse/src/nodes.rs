@@ -48,6 +48,7 @@ pub(crate) struct NodeRecord {
     /// No lookup gets this node again. It lasts while the threads that have it do.
     is_retired: bool,
     naming: Naming,
+    namings: u32,
     /// The ctime that lookups have found, and since when. A move changes it.
     ctime: Option<(WallTime, Instant)>,
     /// The link that lookups have found, and since when.
@@ -69,6 +70,7 @@ impl NodeRecord {
             lookups: 0,
             is_retired: false,
             naming,
+            namings: 0,
             ctime: None,
             link: None,
             seal: Seal::None,

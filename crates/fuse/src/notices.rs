@@ -35,7 +35,7 @@ use sixfold_protocol::reference::Flags;
 pub(crate) use self::copy::NodeCopy;
 pub(crate) use self::intentions::Truncation;
 pub(crate) use self::locked_calls::LockedCall;
-pub(crate) use self::opens::{Following, claim_of};
+pub(crate) use self::opens::{Following, claim_of, flags_to_extend};
 pub(crate) use self::resize::Extender;
 pub(crate) use self::turns::{Ticket, Turns};
 pub(crate) use self::uses::Uses;

@@ -106,8 +106,8 @@ struct State {
     leases_ending: u32,
     /// How long the next exclusive lease is kept in any case.
     turn: Duration,
-    /// How many [`Hold`]s there are, and how many of them are for calls that have the kernel's lock on the node.
-    holds: u32,
+    /// How many [`LeaseUse`]s there are, and how many of them are for calls that have the kernel's lock on the node.
+    lease_uses: u32,
     holding_calls: u32,
 
     /// This machine's changes that have yet to commit.
@@ -213,7 +213,7 @@ impl Mount {
     /// The kernel may keep millions of nodes that nobody has open.
     fn forget_idle_pages(&self, node: INodeNo) {
         let is_idle =
-            |it: &State| it.readers == 0 && it.death.is_none() && it.edit.is_none() && it.shared.is_none();
+            |it: &State| it.readers == 0 && it.death.is_none() && it.edit.is_none() && !it.is_shared();
         self.nodes
             .with(node, |record| record.pages.take_if(|it| Arc::strong_count(it) == 1 && it.look(is_idle)));
     }
@@ -238,7 +238,7 @@ impl Mount {
         if mode != OpenAccMode::O_WRONLY {
             self.await_earlier_edit(&pages, mode).await;
         }
-        if mode == OpenAccMode::O_RDWR && pages.look(|state| state.shared.is_some()) {
+        if mode == OpenAccMode::O_RDWR && pages.look(State::is_shared) {
             Box::pin(self.recall_shared_pages(node)).await;
         }
         Ok(user)

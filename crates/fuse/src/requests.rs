@@ -20,13 +20,14 @@ use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::exports::is_for_handle;
 use crate::fd_keeper::{MAY_PASS, Question};
+use crate::frozen::is_frozen;
 use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::order::Lock;
 use crate::quotas::{QUOTA, QuotaReply, parse_order};
 use crate::reply::{DirectRead, PageIn};
 use crate::sealed::Timed;
-use crate::snapshots::{is_folder, is_frozen, or_folder};
+use crate::snapshots::{is_folder, or_folder};
 use crate::{attrs, kernel};
 
 /// Takes the requests that the session reads.

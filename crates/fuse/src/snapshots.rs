@@ -30,19 +30,13 @@ use crate::attrs::file_attr;
 use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::failure::Result;
+use crate::frozen::FOLDER;
 use crate::mount::Mount;
 use crate::ops::{Position, USER, dots, encode_list, list_named, measure, rights_to_open, supported};
 use crate::reply::Reply;
 use crate::sealed::{FOR_GOOD, Timed};
 
 const FOLDER_NAME: &str = ".snapshots";
-/// The node of `.snapshots`. Those of the snapshots' files lie above it, far beyond any alias.
-const FOLDER: INodeNo = INodeNo(0b11 << 62);
-
-/// Whether a node is `.snapshots`, is in it, or is a sealed file's.
-pub(crate) fn is_frozen(node: INodeNo) -> bool {
-    node.0 >= FOLDER.0
-}
 
 /// Whether a name is that of `.snapshots`.
 pub(crate) fn is_folder(dir: INodeNo, name: &OsStr) -> bool {

@@ -12,7 +12,6 @@
 //! A write goes from [`Leader::call`] through `engine.rs` to its object's leader in `inode/mod.rs`, which is the
 //! place to start reading.
 
-mod admission;
 mod cache;
 mod call;
 mod client;
@@ -23,6 +22,7 @@ mod engine;
 mod errand;
 mod follow_ups;
 mod frozen;
+mod gate_place;
 mod hard_wait;
 mod held_locks;
 mod ids;
@@ -45,11 +45,11 @@ mod state_machine;
 mod stats;
 mod tasks;
 
-pub use admission::Admission;
 pub use client::{Leader, Leftover};
 pub use config::{Config, Locking};
 pub use errand::Errand;
 pub use frozen::FrozenReader;
+pub use gate_place::GatePlace;
 pub use hard_wait::HardWait;
 pub use held_locks::HeldLocks;
 pub use notices::News;

@@ -448,6 +448,11 @@ impl<'a, S: StateMachine> CommittedView<'a, S> {
         self.latest
     }
 
+    /// Whether the items are leased one by one. Each is then current, whatever the state shows of unfinished work on it.
+    pub fn has_leased_items(&self) -> bool {
+        matches!(self.state, KnownState::StablePart)
+    }
+
     /// A committed state that a read may be ordered at, if there is one.
     pub fn state(&self) -> Option<Cow<'_, S>> {
         match self.state {

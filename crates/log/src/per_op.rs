@@ -88,8 +88,11 @@ impl<S: StateMachine> PerOp<S> {
     /// Takes the next step if it can, and returns the one after.
     fn step(&self, cx: &mut Context, id: InodeId, inode: &mut Inode<S>) -> Option<Step> {
         Some(match self.next {
+            // An entry would move a deletion to a later era, and the snapshots in between would miss the inode.
             Step::Mark
-                if inode.next_write().is_some_and(|write| !write.is_step) && inode.append_empty(cx) =>
+                if !inode.is_deleted()
+                    && inode.next_write().is_some_and(|write| !write.is_step)
+                    && inode.append_empty(cx) =>
             {
                 Step::Write
             }

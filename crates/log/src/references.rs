@@ -6,6 +6,7 @@
 //! Nobody else can write while this client has an inode's lock, or a lease on all of it. A reference that
 //! begins under such **cover** is told to the servers only when it has lasted a while, or just before the
 //! cover is given up. So a file that is open for a moment, and that nobody else changes, costs no message.
+//! A directory's cover lasts as long as its lease is renewed, so that its reference can go with the next ping.
 //!
 //! [`Flags::KEEPS`] needs no answer and goes with the next ping. The servers wait for every client's pings
 //! before they delete an inode that has lost its last name.
@@ -42,6 +43,8 @@ pub(crate) struct References {
     delayed_recalls: DelayedRecalls,
     /// Those with new flags, by when the servers must be told.
     untold: BTreeSet<(Instant, InodeId)>,
+    /// The directories among them that have a cover. They go with any other message of references to their set.
+    unhurried: BTreeSet<(SetId, InodeId)>,
     /// Those whose flags may differ from what the servers have. The next ping looks at them.
     changed: BTreeSet<InodeId>,
     /// Those that the user is to read again, with files ahead of directories.
@@ -57,7 +60,7 @@ pub(crate) struct References {
 }
 
 impl References {
-    pub(crate) fn add(&mut self, inode: InodeId, flags: Flags, is_covered: bool, now: Instant) {
+    pub(crate) fn add(&mut self, inode: InodeId, flags: Flags, covered_until: Option<Instant>, now: Instant) {
         let reference = self.all.entry(inode).or_default();
         reference.count_users(flags, 1);
         self.vouches.count_users(inode.set(), flags, 1);
@@ -66,16 +69,32 @@ impl References {
             return;
         }
         let mut due = now;
-        if is_covered {
+        if let Some(end) = covered_until {
             self.delayed_recalls.begin(inode);
-            let began_at = reference.cover.map_or(now, |cover| cover.began_at);
-            reference.cover = Some(Cover { began_at, flags: reference.wanted() | reference.told });
-            due = began_at + COVER_USED_FOR / 2;
-            if began_at == now {
-                self.note_cover(inode, now);
-            }
+            let end = reference.cover.map_or(end, |cover| cover.end);
+            let cover = *reference.cover.insert(Cover { end, flags: reference.wanted() | reference.told });
+            due = cover.told_by();
+            self.unhurried.extend(inode.is_directory().then_some((inode.set(), inode)));
+            self.note_cover(inode, end, now);
         }
         self.untold.insert((due, inode));
+    }
+
+    /// Puts off telling the servers of the directories that are due, as far as their leases have been renewed `until` later.
+    pub(crate) fn prolong_covers(&mut self, until: impl Fn(InodeId) -> Option<Instant>, now: Instant) {
+        let due = self.untold.range(..(now + COVER_USED_FOR / 4, InodeId(0)));
+        let due = due.filter(|(_, inode)| self.unhurried.contains(&(inode.set(), *inode)));
+        for (at, inode) in Vec::from_iter(due.copied()) {
+            let Some(reference) = self.all.get_mut(&inode) else { continue };
+            let wanted = reference.wanted() - Flags::KEEPS;
+            let cover = reference.cover.as_mut().filter(|it| now < it.end && it.flags.contains(wanted));
+            if let Some((cover, end)) = cover.zip(until(inode)) {
+                cover.end = end;
+                self.untold.remove(&(at, inode));
+                self.untold.insert((cover.told_by(), inode));
+                self.note_cover(inode, end, now);
+            }
+        }
     }
 
     /// Returns whether the servers still keep the inode for this client, although no user does.
@@ -105,6 +124,14 @@ impl References {
             self.changed.insert(inode);
         }
         (told - wanted).contains(Flags::KEEPS)
+    }
+
+    /// Tells the servers of flags that a user is about to want. They stay as those of a user that has just gone.
+    pub(crate) fn tell_ahead(&mut self, sessions: &mut Sessions, inode: InodeId, flags: Flags, now: Instant) {
+        sessions.need(inode.set(), now);
+        self.add(inode, flags, None, now);
+        self.tell(sessions, [inode]);
+        self.remove(sessions, inode, flags, now);
     }
 
     pub(crate) fn wanted(&self, inode: InodeId) -> Flags {
@@ -203,12 +230,13 @@ impl References {
     pub(crate) fn tell(&mut self, sessions: &mut Sessions, inodes: impl IntoIterator<Item = InodeId>) {
         self.serial += 1;
         let mut by_set = BTreeMap::<SetId, Vec<_>>::new();
-        for inode in inodes {
-            if let Some(flags) = self.all.get_mut(&inode).and_then(|it| it.tell_new_flags(self.serial)) {
-                by_set.entry(inode.set()).or_default().push((inode, flags));
-            }
+        let mut news = |inode| Some((inode, self.all.get_mut(&inode)?.tell_new_flags(self.serial)?));
+        for (inode, flags) in inodes.into_iter().filter_map(&mut news) {
+            by_set.entry(inode.set()).or_default().push((inode, flags));
         }
-        for (set, references) in by_set {
+        for (set, mut references) in by_set {
+            let others = self.unhurried.extract_if((set, InodeId(0))..=(set, InodeId(u64::MAX)), |_| true);
+            references.extend(others.filter_map(|(_, inode)| news(inode)));
             for server in set.servers() {
                 self.vouches.send(sessions, server, Some(self.serial), &references);
             }
@@ -350,6 +378,8 @@ impl References {
 
     /// Does all that can wait for a ping. This must come just before the pings.
     pub(crate) fn before_pings(&mut self, sessions: &mut Sessions, now: Instant) {
+        let unhurried = std::mem::take(&mut self.unhurried);
+        self.tell(sessions, unhurried.into_iter().map(|(_, inode)| inode));
         let changed = std::mem::take(&mut self.changed);
         self.trim(sessions, changed, |reference| now >= reference.used_at + UNUSED_FLAGS_MAX);
         self.to_review.append(&mut self.to_review_later);
@@ -384,14 +414,13 @@ impl References {
         let mut due = Vec::new();
         for (at, inode) in std::mem::replace(&mut self.untold, later) {
             let Some(reference) = self.all.get(&inode) else { continue };
-            let cover = reference.cover.filter(|cover| now < cover.end());
+            let cover = reference.cover.filter(|cover| now < cover.end);
             // The time may have been set for an earlier reference to the same inode.
             let is_early = |cover: Cover| {
-                cover.flags.contains(reference.wanted() - Flags::KEEPS)
-                    && at < cover.began_at + COVER_USED_FOR / 2
+                cover.flags.contains(reference.wanted() - Flags::KEEPS) && at < cover.told_by()
             };
             if !cover.is_some_and(is_early) {
-                self.untold.extend(cover.map(|cover| (cover.end(), inode)));
+                self.untold.extend(cover.map(|cover| (cover.end, inode)));
                 due.push(inode);
             }
         }
@@ -413,14 +442,11 @@ impl References {
             reference.touch = Touch::Out;
             self.unheeded_doubts.extend(self.notices.deliver(inode, News::OutOfTouch));
         }
-        let mut has_reader = reference.is_being_read();
         if reference.is_ready_to_read(vouching, now) {
-            for waiter in std::mem::take(&mut reference.waiters) {
-                has_reader |= waiter.send(()).is_ok();
-            }
+            reference.wake_waiters();
         }
-        let is_urgent =
-            reference.touch == Touch::Out || !has_reader && !reference.has_read(reference.wanted());
+        let is_urgent = reference.touch == Touch::Out
+            || !reference.is_being_read() && !reference.has_read(reference.wanted());
         if self.needs_review(inode, now) {
             let queue = if is_urgent { &mut self.to_review } else { &mut self.to_review_later };
             queue.insert((inode.is_directory(), inode));

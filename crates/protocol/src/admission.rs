@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::Accounts;
-use crate::generation::Synced;
+use crate::progress::Synced;
 use crate::{SET_SIZE, SetId};
 
 /// By slot, how far a set's stores had come.

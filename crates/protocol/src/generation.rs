@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::{Leftover, Standing, Timelines};
 use crate::chronicle::Chronicle;
+pub use crate::progress::Synced;
 use crate::relay::Signer;
 use crate::salvage::{Plan, Step};
 use crate::{BootId, OpId, SET_SIZE, ServerId};
@@ -277,22 +278,6 @@ pub struct Lineage {
     pub receipts: Option<Vec<OpId>>,
     /// Those that the client has [borrowed](crate::message::Hello::borrowed), and that the store lacks although it seems intact.
     pub lacked_borrowed: Vec<OpId>,
-}
-
-/// How far one server's write-ahead log has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub struct Synced {
-    /// The run of the server.
-    pub boot: BootId,
-    /// Batches are numbered across runs. The next run begins at this number or above, unless the store has lost one.
-    pub batches: u64,
-}
-
-impl Synced {
-    /// Whether this is an earlier point of the same run.
-    pub fn falls_short_of(self, other: Self) -> bool {
-        self.boot == other.boot && self.batches < other.batches
-    }
 }
 
 #[cfg(test)]

@@ -102,8 +102,8 @@ pub const OPEN_REPORTED_WITHIN: Duration = outlasting(OPEN_WITHIN.saturating_add
 pub const VOUCH_MIN: Duration = millis(850);
 /// A client stops counting on a vouch this much earlier, which leaves it time to make its kernel ask.
 pub const VOUCH_MARGIN: Duration = millis(50);
-/// A mount's fence shuts this much earlier still, in case its keeper is slow to get a processor.
-pub const FENCE_SHUTS_AHEAD: Duration = millis(50);
+/// A mount's turnstile shuts this much earlier still, in case its keeper is slow to get a processor.
+pub const TURNSTILE_SHUTS_AHEAD: Duration = millis(50);
 /// A mount that should have looked at its references this long ago, and has not, loses its pages to its keeper.
 pub const SILENT_HOLDER_MAX: Duration = millis(20);
 /// A holder drops all its shared pages within this time, and a notice waits so much longer for one that has some of its file.
@@ -114,7 +114,7 @@ pub const SWEEP_TIME_MAX: Duration = secs(5);
 pub const NOTICE_PATIENCE: Duration = millis(600);
 /// The same for one that has said that it is heeding the notice.
 pub const HEEDING_MAX: Duration = millis(8250);
-/// How long a reference may rest on a lock or a read lease. Halfway through, the servers are told of it.
+/// How long a reference may rest on a lock or on a file's read lease. The servers are told of it when half as long is left.
 pub const COVER_USED_FOR: Duration = millis(200);
 /// How long a reference keeps flags after their last use, unless notices come for them.
 pub const UNUSED_FLAGS_MAX: Duration = secs(2);
@@ -406,8 +406,8 @@ const _: () = {
     assert!(ms(HEEDING_MAX) + ms(SWEEP_TIME) + ms(REPLICA_TICK) + ms(LEADER_TICK) < 9500);
     // A client that pings as usual stays in touch, and finds out in time if it has gone deaf.
     assert!(ms(PING_GAP_MAX) + ms(HELD_UP) + ms(VOUCH_MARGIN) < ms(VOUCH_MIN));
-    // Its fence stays open, and its keeper has as long to drop pages as it has itself.
-    assert!(ms(FENCE_SHUTS_AHEAD) < ms(HELD_UP) && ms(FENCE_SHUTS_AHEAD) < ms(COVER_USED_FOR) / 2);
+    // Its turnstile stays open, and its keeper has as long to drop pages as it has itself.
+    assert!(ms(TURNSTILE_SHUTS_AHEAD) < ms(HELD_UP) && ms(TURNSTILE_SHUTS_AHEAD) < ms(COVER_USED_FOR) / 2);
     assert!(ms(VOUCH_MIN) + ms(SILENT_HOLDER_MAX) < ms(outlasting(VOUCH_MIN)));
     // The same for a transaction, whose recalls at several homes must be over before anybody aborts it.
     assert!(

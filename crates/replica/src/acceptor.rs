@@ -329,7 +329,8 @@ impl Acceptor {
                 return Ok(Some(Obstacle::TooMuchUnsettled));
             }
         }
-        Ok((!cx.store.has_room()).then_some(Obstacle::NoRoom))
+        let is_needed = entry.is_recovery_entry() || frees_space(entry);
+        Ok((!cx.store.has_room_to_accept(entry, is_needed)).then_some(Obstacle::NoRoom))
     }
 
     /// Unsettled inodes stay in memory, and a writer can leave inodes that never settle.
@@ -396,10 +397,12 @@ impl Acceptor {
 
     /// Goes on with the log entries that the store had no room for.
     pub(crate) fn retry_starved(&mut self, cx: &mut Context, locks: &mut LockTable) -> Result<()> {
-        while cx.store.has_room()
-            && let Some(inode) = self.starved.pop_first()
-        {
+        // An entry that still does not fit puts its inode back.
+        let mut from = InodeId(0);
+        while let Some(&inode) = self.starved.range(from..).next().filter(|_| cx.store.has_room()) {
+            self.starved.remove(&inode);
             self.take_buffered(cx, locks, inode)?;
+            from = InodeId(inode.0 + 1);
         }
         Ok(())
     }

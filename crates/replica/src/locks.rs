@@ -27,6 +27,9 @@ use crate::stalls::{Stalls, Wait};
 
 /// A session that has let go of its locks keeps room for no more than this.
 const SPARE_LOCKS_MAX: usize = 256;
+/// A tick looks at no more locks than this whose copies are not ready. A server that has just started may have tens of
+/// thousands, and each is reviewed anyway when its copy has been read.
+const UNREADY_PER_TICK: usize = 256;
 
 pub(crate) struct LockTable {
     queues: HashMap<InodeId, Queue>,
@@ -166,14 +169,21 @@ impl LockTable {
         is_synced: impl Fn(InodeId) -> bool,
     ) {
         self.recent_writers.tick(cx.now);
-        self.touched.extend(&self.contended);
-        for &inode in &self.contended {
+        for inode in self.due_at_tick() {
+            self.touch(inode);
             let Some(queue) = self.queues.get_mut(&inode) else { continue };
             queue.tell_progress(cx, inode);
             if let Some(link) = queue.poll_slow_waiter(cx.now) {
                 stalls.report(Wait::Lock, cx.now, || queue.explain_wait(cx, inode, link, is_synced(inode)));
             }
         }
+    }
+
+    fn due_at_tick(&self) -> Vec<InodeId> {
+        let unready = self.contended.intersection(&self.unready).take(UNREADY_PER_TICK);
+        let mut due = Vec::from_iter(self.contended.difference(&self.unready).chain(unready).copied());
+        due.sort();
+        due
     }
 
     pub(crate) fn poll_touched(&mut self) -> Option<InodeId> {
@@ -189,7 +199,9 @@ impl LockTable {
         let mut gone = if is_for_writers { queue.turn_away_read_only(cx, inode) } else { Vec::new() };
         gone.extend(queue.grant(cx, inode, is_ready)?);
         let deaf = queue.recall(cx, inode);
-        if !is_ready {
+        if is_ready {
+            self.unready.remove(&inode);
+        } else {
             self.unready.insert(inode);
         }
         if queue.has_waiters() {
@@ -256,6 +268,16 @@ impl LockTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tick_looks_at_every_lock_that_waits_for_its_holder_but_at_few_that_wait_for_the_disk() {
+        let (mut table, held) = (LockTable::new(Instant(0)), [7, 50_000, 99_999].map(InodeId));
+        table.contended = (0..100_000).map(InodeId).collect();
+        table.unready = table.contended.iter().copied().filter(|inode| !held.contains(inode)).collect();
+        let due = table.due_at_tick();
+        assert!(held.iter().all(|inode| due.contains(inode)));
+        assert_eq!(due.len(), held.len() + UNREADY_PER_TICK);
+    }
 
     #[test]
     fn locks_that_have_been_released_take_no_memory() {

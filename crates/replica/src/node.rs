@@ -34,10 +34,10 @@ use std::time::Duration;
 
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::generation::Lineage;
+use sixfold_protocol::informed::Informed;
 use sixfold_protocol::level::{Release, Stage};
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
-use sixfold_protocol::progress::Informed;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::relay::Signer;
 use sixfold_protocol::timing::{HANGS_AFTER, REPLICA_IDLE_TICK, REPLICA_TICK};

@@ -87,6 +87,8 @@ pub(crate) struct Sessions {
     /// At the last tick, the earliest of the present clients' [`Session::reported_through`].
     reported_through: Instant,
     by_link: BTreeMap<LinkId, Session>,
+    /// Without this, the hellos of a farm would take a time that grows with the square of its size.
+    by_client: BTreeSet<(ClientId, LinkId)>,
     open: OpenSessions,
     pub(crate) references: References,
     /// Inodes whose close [`Sessions::await_close`] was waiting for.
@@ -176,7 +178,7 @@ impl Session {
 
 impl Sessions {
     pub(crate) fn new(volume: VolumeId, server: ServerId, started_at: Instant) -> Self {
-        let (by_link, open, references, closed, lapsed) = Default::default();
+        let (by_link, by_client, open, references, closed, lapsed) = Default::default();
         Self {
             volume,
             server,
@@ -189,6 +191,7 @@ impl Sessions {
             reachable_since: started_at,
             reported_through: started_at,
             by_link,
+            by_client,
             open,
             references,
             closed,
@@ -223,8 +226,6 @@ impl Sessions {
 
     /// Says why a hello must be refused, if it must.
     pub(crate) fn check(&self, hello: &Hello) -> Result<(), String> {
-        let is_later =
-            |session: &Session| session.hello.client == hello.client && session.hello.serial >= hello.serial;
         if hello.volume != self.volume {
             Err(format!("it belongs to volume {}, not {}", self.volume, hello.volume))
         } else if hello.server != self.server {
@@ -232,7 +233,7 @@ impl Sessions {
                 "it is server {}, not {}; check the addresses in the volume file",
                 self.server, hello.server
             ))
-        } else if self.by_link.values().any(is_later) {
+        } else if self.of_client(hello.client).any(|session| session.hello.serial >= hello.serial) {
             Err("the client has a later session".into())
         } else {
             Ok(())
@@ -243,6 +244,7 @@ impl Sessions {
     pub(crate) fn add(&mut self, link: LinkId, hello: Hello, awaits: Option<Moment>, now: Instant) {
         let (vouch, awaited, awaited_locks, advisory_locks, usage) = Default::default();
         let (state, heard_at, expires_at) = (State::Waiting, now, now);
+        self.by_client.insert((hello.client, link));
         let session = Session {
             hello,
             state,
@@ -452,6 +454,7 @@ impl Sessions {
 
     pub(crate) fn remove(&mut self, link: LinkId) {
         let Some(mut session) = self.by_link.remove(&link) else { return };
+        self.by_client.remove(&(session.hello.client, link));
         self.closed.extend(session.stop_awaiting());
         self.references.keep_only_of_all(link, Flags::empty());
     }
@@ -502,7 +505,14 @@ impl Sessions {
     }
 
     pub(crate) fn links_of(&self, client: ClientId) -> Vec<LinkId> {
-        self.links(|session| session.hello.client == client)
+        self.by_client
+            .range((client, LinkId(0))..=(client, LinkId(u64::MAX)))
+            .map(|(_, link)| *link)
+            .collect()
+    }
+
+    fn of_client(&self, client: ClientId) -> impl Iterator<Item = &Session> {
+        self.links_of(client).into_iter().filter_map(|link| self.by_link.get(&link))
     }
 
     fn links(&self, chosen: impl Fn(&Session) -> bool) -> Vec<LinkId> {
@@ -599,13 +609,11 @@ impl Sessions {
     }
 
     pub(crate) fn is_unheard(&self, client: ClientId, excuses_end: Instant, now: Instant) -> bool {
-        let mut own = self.by_link.values().filter(|session| session.hello.client == client);
-        own.all(|it| it.is_unheard(excuses_end, now))
+        self.of_client(client).all(|it| it.is_unheard(excuses_end, now))
     }
 
     pub(crate) fn has_given_up(&self, lock: AdvisoryLockId) -> bool {
-        let mut own = self.by_link.values().filter(|session| session.hello.client == lock.client);
-        own.any(|session| session.advisory_locks.has_given_up(lock.serial))
+        self.of_client(lock.client).any(|session| session.advisory_locks.has_given_up(lock.serial))
     }
 
     fn openers(&self, inode: InodeId, now: Instant) -> impl Iterator<Item = LinkId> {

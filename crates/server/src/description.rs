@@ -74,15 +74,14 @@ struct Kept {
 
 impl Keeper {
     /// The data folder must hold this server's store.
-    pub(crate) fn start(access: &Access, files: &KeptVolumes) -> Self {
+    pub(crate) fn start(access: &Access, files: &KeptVolumes) -> io::Result<Self> {
         // The file that the server was started with may later be exchanged for an older one.
         let is_saved = access.volume().version() == 1;
         let keeper =
             Self(Arc::new(Mutex::new(Kept { access: access.clone(), files: files.clone(), is_saved })));
         keeper.lock().save();
         let watched = Arc::downgrade(&keeper.0);
-        thread::spawn(move || gossip(&watched));
-        keeper
+        thread::Builder::new().spawn(move || gossip(&watched)).map(|_| keeper)
     }
 
     /// Syncs a newer description before the server announces it. An administrator who has been told that this server has
@@ -154,13 +153,14 @@ fn gossip(kept: &Weak<Mutex<Kept>>) {
 
 /// Asks another set for its description, and offers any newer one to `own`, which has just started and serves nobody yet.
 /// Its peers may all have started from the same old file.
-pub(crate) fn ask_another_set(access: &Access, own: ServerId) {
+pub(crate) fn ask_another_set(access: &Access, own: ServerId) -> io::Result<()> {
     let other = SetId(u16::from(own.set() == SetId(0)));
     for server in other.servers().filter(|&server| access.volume().address(server).is_some()) {
         let access = access.clone();
-        thread::spawn(move || {
+        thread::Builder::new().spawn(move || {
             let newer = access.offer(server).ok().filter(|theirs| theirs.supersedes(access.volume()));
             newer.map(|newer| access.with_volume(newer).offer(own))
-        });
+        })?;
     }
+    Ok(())
 }

@@ -17,7 +17,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use sixfold_fs::Client;
 use sixfold_fs::inode::{InodeState, Life};
-use sixfold_fs::ops::{Hold, LapseFileLocks, StatSettled};
+use sixfold_fs::ops::{LapseFileLocks, Seize, StatSettled};
 use sixfold_fs::transaction::{conclude, resolve_abandoned_if};
 use sixfold_log::recovery::is_in_sync;
 use sixfold_protocol::query::{Answer, Inspected, Query};
@@ -147,7 +147,7 @@ impl GarbageCollector {
             && let Some(recovery) = self.begin(
                 inode,
                 Step::Recover,
-                client.apply(inode, Hold { recover: needs_recovery(now, views) }),
+                client.apply(inode, Seize { recover: needs_recovery(now, views) }),
             )
         {
             done += recovery.await;

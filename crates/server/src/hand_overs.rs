@@ -45,6 +45,7 @@ pub(crate) struct HandOvers {
     callers: HashSet<LinkId>,
     /// The mean of the last rounds.
     queue: Duration,
+    delay_of_links: Duration,
     /// For how many rounds the queue has been far longer than most peers'.
     stood_for: u32,
     held_for: Duration,
@@ -73,9 +74,15 @@ impl HandOvers {
         self.lateness += late_by.min(LATE_MAX);
     }
 
-    /// What the peers are told. A home that has handed groups over takes none.
+    /// Every comparison allows for [`GAIN_MIN`] of it already.
+    pub(crate) fn note_delay_of_links(&mut self, delay: Duration) {
+        self.delay_of_links = delay.saturating_sub(GAIN_MIN);
+    }
+
+    /// What the peers are told. A home that has handed groups over takes none. One that gets no calls has measured no queue,
+    /// but would not be spared a delay that the whole network has.
     pub(crate) fn queue(&self) -> Option<Duration> {
-        self.heirs.is_empty().then_some(self.queue)
+        self.heirs.is_empty().then_some(self.queue.max(self.delay_of_links))
     }
 
     pub(crate) fn heirs(&self) -> &Heirs {

@@ -14,9 +14,9 @@ use parking_lot::Mutex;
 use sixfold_fs::{Client, ops};
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::informed::Informed;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
-use sixfold_protocol::progress::Informed;
 use sixfold_protocol::quota::Usage;
 use sixfold_protocol::{InodeId, Instant, OpId, ServerId, unless_planted, wire};
 use sixfold_replica::{Limits, OfHome, OpenSessions, ReplicaServer};
@@ -244,10 +244,11 @@ impl Machine<Sixfold> for Home {
             self.hand_overs.sweep(|link| self.sessions.client(link).is_some());
             self.sweep_kept(now);
         }
-        if self.hand_overs.is_round_over(now)
-            && self.hand_overs.end_round(self.slot, self.client.queues_of_peers(), now, actions)
-        {
-            self.client.note_heirs(self.hand_overs.heirs());
+        if self.hand_overs.is_round_over(now) {
+            self.hand_overs.note_delay_of_links(self.client.delay_of_links());
+            if self.hand_overs.end_round(self.slot, self.client.queues_of_peers(), now, actions) {
+                self.client.note_heirs(self.hand_overs.heirs());
+            }
         }
         let checked =
             self.renewals.extract_if(.., |_, (_, arrived_at)| self.client.has_checked_clock(*arrived_at));

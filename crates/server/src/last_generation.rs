@@ -21,9 +21,12 @@ pub(crate) fn read(file: &Path) -> Option<Generation> {
 }
 
 /// Keeps the note up to date for as long as the process runs.
-pub(crate) fn keep(file: PathBuf, latest: impl Fn() -> Option<Generation> + Send + 'static) {
+pub(crate) fn keep(
+    file: PathBuf,
+    latest: impl Fn() -> Option<Generation> + Send + 'static,
+) -> io::Result<()> {
     let (mut noted, mut has_warned) = (None, false);
-    thread::spawn(move || {
+    let note = move || {
         loop {
             thread::sleep(NOTE_EVERY);
             let Some(latest) = latest().filter(|latest| noted.replace(*latest) != Some(*latest)) else {
@@ -36,7 +39,8 @@ pub(crate) fn keep(file: PathBuf, latest: impl Fn() -> Option<Generation> + Send
                 tracing::warn!(%error, file = %file.display(), "cannot note how far the store has come; see --spare-folder");
             }
         }
-    });
+    };
+    thread::Builder::new().spawn(note).map(drop)
 }
 
 /// Every note has the same length and lies in one sector, so a power cut leaves the old one or the new.
@@ -58,7 +62,7 @@ mod tests {
         let file = std::env::temp_dir().join(format!("sixfold-{}.generation", std::process::id()));
         let generation = Generation { rebuilds: 1, boot: BootId(2), number: 3, ended_at: None };
         let (looked, looks) = mpsc::channel();
-        keep(file.clone(), move || looked.send(Instant::now()).ok().map(|()| generation));
+        keep(file.clone(), move || looked.send(Instant::now()).ok().map(|()| generation)).unwrap();
         let times = Vec::from_iter(looks.iter().take(6));
         let noted = read(&file);
         fs::remove_file(file).unwrap();

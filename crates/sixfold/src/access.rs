@@ -1,5 +1,6 @@
 //! The options by which a command finds a volume, and proves who runs it.
 
+use std::net::Ipv6Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -69,6 +70,23 @@ pub(crate) fn load_credential(file: &Path) -> Result<Credential> {
 
 /// Reads a server's address from the command line, where the port may be left out.
 pub(crate) fn address(text: &str) -> Result<String> {
+    let is_plain = |sign: char| sign.is_alphanumeric() || ".-_:[]%".contains(sign);
+    ensure!(text.chars().all(is_plain), "{text:?} is not of the form HOST or HOST:PORT");
+    // Its last part would pass for a port.
+    if text.parse::<Ipv6Addr>().is_ok() {
+        return Ok(format!("[{text}]:{USUAL_PORT}"));
+    }
     let has_port = text.contains(':') && !text.ends_with(']');
     Ok(if has_port { text.into() } else { format!("{text}:{USUAL_PORT}") })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_part_of_an_ipv6_address_is_taken_for_a_port() {
+        let read = ["fd00::1", "[fd00::1]", "[fd00::1]:9"].map(|text| address(text).unwrap());
+        assert_eq!(read, ["[fd00::1]:7400", "[fd00::1]:7400", "[fd00::1]:9"]);
+    }
 }

@@ -11,7 +11,7 @@ use crate::process::{confirm, say};
 use crate::survey::Survey;
 
 pub(crate) fn run(set: SetId, force: bool, survey: &Survey) -> Result<()> {
-    ensure!(survey.sets().any(|known| known == set), "the volume has no set {set}");
+    survey.check_set(set)?;
     // A server that has just started is silent at first.
     survey.health_within(2 * LEASE_MAX);
     let servers = Vec::from_iter(set.servers());

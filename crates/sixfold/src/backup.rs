@@ -53,7 +53,8 @@ pub(crate) struct Opening {
     #[arg(long)]
     in_place: bool,
     /// As for `sixfold server`: take folders of disk format 7 although their WAL is not empty.
-    // Off because a forged record cannot be told from a real one. See journal/decisions/old-stores.md.
+    // Gains a backup that was copied from running servers of that format. Off because a forged record cannot be told from a
+    // real one. Turn it on if the command asks for it, and you trust all who could write. See journal/decisions/old-stores.md.
     #[arg(long)]
     replay_old_wal: bool,
     /// A copy of one server's folder of drives, which is only read, and must stay. Repeat it for each server. The default
@@ -74,7 +75,11 @@ pub(crate) struct Place {
 
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
-        Command::Open(opening) => open(&opening),
+        Command::Open(opening) => {
+            let (drives, folders) =
+                (crate::lists::paths(&opening.drives), crate::lists::paths(&opening.folders));
+            open(&Opening { drives, folders, ..opening })
+        }
         Command::Close { place } if fs::read_dir(&place.dir).is_ok_and(|mut it| it.next().is_none()) => {
             say("No backup is open there.");
             Ok(())

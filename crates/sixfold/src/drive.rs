@@ -11,7 +11,7 @@ use sixfold_store::{FolderBay, FolderDisk, Identity};
 
 use crate::advice::program;
 use crate::process::say;
-use crate::trust;
+use crate::{lists, trust};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -50,7 +50,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let store =
                 Identity::of_folder(&data)?.with_context(|| format!("{} holds no store", data.display()));
             let (_, owner) = store?;
-            for drive in drives {
+            for drive in lists::paths(&drives) {
                 add(&drive, owner, Some(data.metadata()?.uid()))?;
                 say(format_args!("{} is now a drive of {owner}.", drive.display()));
             }

@@ -51,7 +51,7 @@ pub(crate) fn run(set: SetId, force: bool, survey: &Survey) -> Result<Duration> 
 }
 
 fn hear(set: SetId, survey: &Survey) -> Result<Vec<(ServerId, Health)>> {
-    ensure!(survey.sets().any(|known| known == set), "the volume has no set {set}");
+    survey.check_set(set)?;
     // A server that has just started is silent at first.
     survey.health_within(2 * LEASE_MAX);
     let (all, mut heard) = (Vec::from_iter(set.servers()), Vec::new());

@@ -33,6 +33,8 @@ pub(crate) struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     wait: u64,
     /// Let a set that is unsure take changes, although another set is down. Do this only if it has not been restored.
+    // Gains changes while another set is down. Off because a set that has gone back could then cost the others their files.
+    // Turn it on after a power cut, if that set will be down for long. See journal/decisions/stopping-in-doubt.md.
     #[arg(long, value_name = "SET", group = "decision")]
     admit: Option<u16>,
     #[command(flatten)]

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::io::Write;
 use std::mem::ManuallyDrop;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 use std::{env, fmt, io};
@@ -27,6 +28,8 @@ const LINE_EVERY: Duration = Duration::from_secs(1);
 /// A line may quote what a peer has sent.
 const LINE_BYTES_MAX: usize = 4096;
 
+static IS_HUSHED: AtomicBool = AtomicBool::new(false);
+
 pub(crate) fn start(level: LevelFilter) {
     let chosen = env::var("SIXFOLD_LOG").ok().and_then(|filter| {
         filter.parse().inspect_err(|error| eprintln!("sixfold: ignoring SIXFOLD_LOG: {error}")).ok()
@@ -35,6 +38,11 @@ pub(crate) fn start(level: LevelFilter) {
     // A log on a full disk must not take the node down with it.
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
     tracing_subscriber::registry().with(lines.event_format(Limited::default())).with(filter).init();
+}
+
+/// Leaves out all but errors from now on. A node that says goodbye loses every connection, and that is no news.
+pub(crate) fn hush() {
+    IS_HUSHED.store(true, Ordering::Relaxed);
 }
 
 /// Writes the last line of a process that is about to end. Any other thread that logs from now on waits for that end.
@@ -58,6 +66,9 @@ where
     fn format_event(&self, cx: &FmtContext<'_, S, N>, mut out: Writer<'_>, event: &Event<'_>) -> fmt::Result {
         if *event.metadata().level() > Level::INFO {
             return self.format.format_event(cx, out, event);
+        }
+        if *event.metadata().level() > Level::ERROR && IS_HUSHED.load(Ordering::Relaxed) {
+            return Ok(());
         }
         let mut allowances = self.allowances.lock().unwrap_or_else(PoisonError::into_inner);
         let taken = allowances.entry(event.metadata().callsite()).or_default().take(Instant::now());

@@ -1,4 +1,4 @@
-//! Metrics for Prometheus. `docs/operate.md` lists the main ones.
+//! Metrics for Prometheus. `docs/operate.md` says how to collect them.
 //!
 //! Every count in the `Stats` of the client, the server and the store is published under its own name, with
 //! its comment as its help. So a new one needs nothing here.

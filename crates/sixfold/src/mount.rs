@@ -17,7 +17,7 @@ use sixfold_protocol::access::Role;
 use crate::clock;
 use crate::metrics::{self, Page};
 use crate::process::{MOUNT_NICENESS, ask_for_priority, on_termination, say};
-use crate::{allocator, cache_size, trust};
+use crate::{allocator, cache_size, logging, trust};
 
 /// How long a mount that is stopping waits for its own use of the mount point to end, and then for the FUSE session.
 const TIDY_WITHIN: Duration = Duration::from_millis(100);
@@ -171,7 +171,11 @@ pub(crate) fn run(args: &Args) -> Result<()> {
             site.iter_mut().for_each(Site::leave_shut);
         }
     })?;
-    let site = site.inspect_err(|_| connection.close())?;
+    let give_up = |_: &MountError| {
+        logging::hush();
+        connection.close();
+    };
+    let site = site.inspect_err(give_up)?;
     connection.client().on_idle(allocator::return_free_pages);
 
     let read_only = args.read_only || access.principal().role == Role::ReadOnly;
@@ -192,7 +196,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     // the first, it would write those zeroes itself, and all 16 MiB would stay resident.
     let mounted =
         allocator::without_keeping_free_pages(|| sixfold_fuse::mount(connection.clone(), &site, options));
-    let mounted = mounted.inspect_err(|_| connection.close())?;
+    let mounted = mounted.inspect_err(give_up)?;
     drop(site);
     let (meter, client) = (mounted.meter(), connection.client().clone());
     metrics.serve(move || Some(Page::of_mount(&meter.totals(), &client.stats())));
@@ -228,6 +232,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         }
     };
     unmounter.end_mappings(SAVE_WITHIN);
+    logging::hush();
     // `close` would drop the tasks, and so fail their system calls at once. A forwarded write could then be reported as
     // failed while it was still on its way to a home, and take effect afterwards.
     connection.leave();

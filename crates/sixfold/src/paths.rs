@@ -1,12 +1,12 @@
 //! Resolves paths, for commands that have no mount.
 
-use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::ensure;
 use sixfold_fs::{Client, Error, Result};
+use sixfold_fuse::mount_table::{SOURCE_PREFIX, rows, unescape};
 use sixfold_protocol::{InodeId, VolumeId};
 
 /// Turns a path under a mount on this machine into one from the top of the volume. Any other path is taken to
@@ -28,27 +28,14 @@ pub(crate) fn in_volume(path: &Path, volume: VolumeId) -> anyhow::Result<PathBuf
 /// The volume that a path leads into, and where, if the innermost of `mounts` that it passes is Sixfold's. A bind mount may show any
 /// directory or file of the volume.
 fn through_mount(absolute: &Path, mounts: &[u8]) -> Option<(String, PathBuf)> {
-    let passed = mounts.split(|&byte| byte == b'\n').filter_map(|line| {
-        let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
-        let [_, _, _, shown, at, .., _, source, _] = fields[..] else { return None };
-        let (at, mut inside) = (unescape(at), unescape(shown));
+    let passed = rows(mounts).filter_map(|mount| {
+        let (at, mut inside) = (unescape(mount.point), unescape(mount.root));
         inside.extend(absolute.strip_prefix(&at).ok()?);
-        let volume = source.strip_prefix(b"sixfold:").map(String::from_utf8_lossy);
+        let volume = mount.source.strip_prefix(SOURCE_PREFIX.as_bytes()).map(String::from_utf8_lossy);
         Some((at.components().count(), volume.map(|volume| (volume.into(), inside))))
     });
     // Of several mounts in one place, the last is on top.
     passed.max_by_key(|(depth, _)| *depth)?.1
-}
-
-/// The kernel writes white space and backslashes in a mount's paths as a backslash and three octal digits.
-fn unescape(field: &[u8]) -> PathBuf {
-    let mut parts = field.split(|&byte| byte == b'\\');
-    let mut bytes = parts.next().unwrap_or_default().to_vec();
-    for (digits, rest) in parts.filter_map(<[u8]>::split_first_chunk::<3>) {
-        bytes.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
-        bytes.extend(rest);
-    }
-    OsStr::from_bytes(&bytes).into()
 }
 
 /// Finds the inode at a path, without following symlinks and without taking that inode's lock from its holder.

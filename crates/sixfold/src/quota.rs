@@ -111,7 +111,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 
 /// `K`, `M`, `G`, `T` and `P` are powers of 1000, as in what the commands print. With an `i` they are powers of 1024.
 fn parse_limit(text: &str) -> Result<u64> {
-    if text == "none" { Ok(UNLIMITED) } else { Ok(parse_size::parse_size(text)?) }
+    let limit = if text == "none" { Ok(UNLIMITED) } else { parse_size::parse_size(text) };
+    limit.ok().context("give a number such as 20000, 1.5T or 500GiB, or `none`")
 }
 
 impl Quota {

@@ -40,6 +40,8 @@ pub(crate) struct Args {
     /// End a set's dispute by erasing the disputed changes, and erase the copies in quarantine.
     ///
     /// These may be the last copies of writes that were acknowledged. The command first says what it would erase, and asks.
+    // Gains files that can be used again, and the room of the copies. Off because those may be the last. Turn it on once you
+    // know that the other stores are the right ones. See journal/decisions/salvage.md.
     #[arg(long, value_name = "SET", group = "decision", conflicts_with_all = ["keep", "right_folders"])]
     give_up: Option<u16>,
     /// The servers whose stores are right. The other stores keep only what agrees with these.
@@ -75,7 +77,7 @@ pub(crate) fn begin(args: &Args, survey: &Survey) -> Result<Duration> {
         return crate::give_up::run(SetId(set), args.force, survey);
     }
     let Some(id) = args.salvage.map(SetId) else { return Ok(Duration::ZERO) };
-    ensure!(survey.sets().any(|set| set == id), "the volume has no set {id}");
+    survey.check_set(id)?;
     let set = Set { survey, id };
     if set.is_being_salvaged(&args.keep)? {
         eprintln!("Set {id} is being salvaged already. Waiting for that to finish.");

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use sixfold_cluster::{Access, Connection, Options, Volume};
 use sixfold_fs::Client;
 use sixfold_fs::LogError;
@@ -105,12 +105,18 @@ impl Survey {
         until_none_is_silent(patience, || self.health())
     }
 
-    /// What every server is doing, in order.
+    /// Fails if an operator has named a set that the volume lacks.
+    pub(crate) fn check_set(&self, set: SetId) -> Result<()> {
+        ensure!(self.sets().any(|known| known == set), "the volume has no set {set}");
+        Ok(())
+    }
+
     /// The id by which the servers know this survey.
     pub(crate) fn client_id(&self) -> ClientId {
         self.connection.client().id()
     }
 
+    /// What every server is doing, in order.
     pub(crate) fn activity(&self) -> Vec<Heard<Activity>> {
         self.activity_of(&self.servers())
     }

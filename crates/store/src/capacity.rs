@@ -12,7 +12,7 @@ const RESERVED_FILES: u64 = 32;
 ///
 /// The reserve is kept from new data, so that recoveries and deletions still work on a full disk. Names and file locks
 /// may use its first quarter, so that old directories can take new files once a set has been added. A server that only
-/// follows its set stops at a half. The last quarter, the floor, is kept from everything: a checkpoint must write before it can free anything.
+/// follows its set stops at a half, and a burst of writes just before. The last quarter, the floor, is kept from everything: a checkpoint must write before it can free anything.
 #[derive(Clone, Copy)]
 pub(crate) struct Capacity {
     space: Space,
@@ -64,6 +64,15 @@ impl Capacity {
     pub(crate) fn may_follow(self, fragment_bytes: u64) -> bool {
         let kept_bytes = self.reserve_bytes() / 8 * if fragment_bytes > 0 { 5 } else { 4 };
         self.spare_bytes() > 0 || self.less(fragment_bytes).space.free_bytes > kept_bytes + self.purge_bytes
+    }
+
+    /// See [`Store::has_room_to_accept`](crate::Store::has_room_to_accept).
+    pub(crate) fn may_overrun(self, fragment_bytes: u64, is_needed: bool) -> bool {
+        self.less(fragment_bytes).space.free_bytes > self.reserve_bytes() / 16 * if is_needed { 5 } else { 9 }
+    }
+
+    pub(crate) fn has_any_room(self) -> bool {
+        self.space.free_bytes > 0
     }
 
     /// How long the WAL may grow before a checkpoint. Its files keep their length, so on a small disk they could otherwise

@@ -19,7 +19,7 @@ use sixfold_protocol::{InodeId, unless_planted};
 
 use crate::Options;
 use crate::disk::{BLOCK, Batch, FileName};
-use crate::drives::mover::{Keys, Moved};
+use crate::drives::moved::{Keys, Moved};
 use crate::error::Result;
 use crate::extent_store::Pack;
 use crate::format::{

@@ -11,6 +11,7 @@
 //! segments that an old or empty store does not know may be just those that the right one needs.
 
 mod bay_job;
+pub(crate) mod moved;
 pub(crate) mod mover;
 pub(crate) mod owed;
 mod read_ahead;
@@ -26,23 +27,21 @@ use sixfold_protocol::drive::{DriveHealth, DriveState};
 use sixfold_protocol::{Instant, unless_planted};
 
 use self::bay_job::{BayJob, Task};
-use self::mover::{Keys, Move, Moved, Mover, Piece, Pressure, Search};
+use self::moved::{Keys, Moved};
+use self::mover::{Move, Mover, Piece, Pressure, Search};
 use self::owed::{Owed, OwedSearch};
 pub(crate) use self::read_ahead::Streams;
 pub(crate) use self::routes::Routes;
-use self::routes::Way;
+use self::routes::{FIRST_SEGMENT, Way};
 use crate::disk::{AWAY, BLOCK, Bay, Bays, DriveId, Found};
 use crate::error::Result;
-use crate::extent_store::{SEGMENT, numbered_segments};
 use crate::format::{self, row};
 use crate::reclaim::ReadGuard;
 use crate::segments::SegmentRow;
-use crate::span::{Dead, not_empty};
+use crate::span::{Dead, SEGMENT, not_empty, numbered_segments};
 use crate::storage::Storage;
 use crate::{Identity, Options};
 
-/// The mover numbers its segments from here, far beyond any that flash will reach.
-const FIRST_SEGMENT: u64 = 1 << 32;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// One part in so many of a drive stays free.
 const RESERVE_SHARE: u64 = 64;
@@ -64,6 +63,8 @@ pub(crate) struct Drives {
     mover: Mover,
     /// The end of flash when the last survey began, and when the next may.
     surveyed: Option<(u64, Pressure, Instant)>,
+    /// The drives that were being drained then, or had failed.
+    surveyed_for: BTreeSet<DriveId>,
     owed: Owed,
     /// The first segment of this run of the store, and the next.
     first_of_run: u64,
@@ -187,6 +188,7 @@ impl Drives {
             has_new_drive: false,
             mover,
             surveyed,
+            surveyed_for: BTreeSet::new(),
             owed,
             first_of_run: next_segment,
             next_segment,
@@ -319,6 +321,14 @@ impl Drives {
         self.mover.has_pieces_from_flash() && self.has_room()
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.drives.len()
+    }
+
+    pub(crate) fn is_emptying(&self) -> bool {
+        self.unsaved.pieces.iter().any(|piece| piece.leaves_drive)
+    }
+
     pub(crate) fn held_bytes(&self) -> u64 {
         self.drives.values().map(|drive| drive.held_bytes).sum()
     }
@@ -336,16 +346,20 @@ impl Drives {
             let is_too_full = may_free && drive.fullness() > least.saturating_add(margin);
             if std::mem::replace(&mut drive.is_too_full, is_too_full) && !is_too_full {
                 self.mover.forget_leaving();
+                self.surveyed_for.clear();
             }
         }
         let emptied = || self.drives.iter().filter(|(_, drive)| drive.is_emptied()).map(|(id, _)| *id);
+        let drained = || emptied().filter(|id| self.drives[id].state() != DriveState::Working);
         let is_due = self.surveyed.is_none_or(|(end, pressure, next)| {
-            flash.pressure == Pressure::High && (end < flash.end || pressure < flash.pressure)
+            drained().any(|id| !self.surveyed_for.contains(&id))
+                || flash.pressure == Pressure::High && (end < flash.end || pressure < flash.pressure)
                 || self.now >= next && !self.has_unsaved() && emptied().next().is_some()
         });
         // The first survey takes what earlier runs have left. Later checkpoints say what they write.
         if is_due && self.mover.survey(self.now, if self.surveyed.is_none() { flash.end } else { 0 }) {
             self.surveyed = Some((flash.end, flash.pressure, self.now + self.options.move_after));
+            self.surveyed_for = drained().collect();
         }
         let search = self.mover.poll_search(self.now, flash.pressure, || emptied().collect(), &self.options);
         search.map(|search| DriveWork::Search(Box::new(search)))
@@ -628,7 +642,9 @@ impl Drives {
     }
 
     pub(crate) fn health(&self) -> Vec<DriveHealth> {
-        let drives = self.drives.iter().map(|(&id, drive)| DriveHealth {
+        // One that has failed is remembered, in case it comes back.
+        let is_needed = |(_, drive): &(_, &Drive)| drive.found.is_some() || !drive.rows.is_empty();
+        let drives = self.drives.iter().filter(is_needed).map(|(&id, drive)| DriveHealth {
             name: drive.name(id),
             state: drive.state(),
             total_bytes: drive.found.map_or(0, |found| found.total_bytes),

@@ -65,7 +65,14 @@ pub enum StoreError {
     KeyTooLong(usize),
     /// The disk failed. Nothing that was waiting for it counts as synced.
     #[error("disk error: {0}")]
-    Io(#[from] io::Error),
+    Io(io::Error),
+}
+
+// `#[from]` would make it the source too, and a command would print it twice.
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
 }
 
 impl StoreError {

@@ -13,10 +13,9 @@ use sixfold_protocol::{FRAGMENT, InodeId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::disk::{AWAY, BLOCK, Blocks, Cache, FileName};
-use crate::span::{CHECKSUM, Dead, Place, STRIDE, Span, not_empty};
+use crate::span::{CHECKSUM, Dead, Place, SEGMENT, STRIDE, Span, not_empty, numbered_segments};
 use crate::storage::Storage;
 
-pub(crate) const SEGMENT: u64 = 256 << 20;
 /// With two writes at once, one is being copied and checksummed while the other is with the disk.
 const WRITES_MAX: usize = 2;
 /// Fewer bytes than this wait while a write is under way, so that they share the next one and its syncs.
@@ -218,14 +217,6 @@ pub(crate) fn read(
 /// The files that have `addresses`, each with the offsets in it.
 pub(crate) fn segments(addresses: Range<u64>) -> impl Iterator<Item = (FileName, Range<u64>)> {
     numbered_segments(addresses).map(|(number, offsets)| (FileName::Segment(number), offsets))
-}
-
-pub(crate) fn numbered_segments(addresses: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
-    (addresses.start / SEGMENT..addresses.end.div_ceil(SEGMENT)).filter_map(move |number| {
-        let base = number * SEGMENT;
-        let offsets = addresses.start.saturating_sub(base)..SEGMENT.min(addresses.end - base);
-        (!offsets.is_empty()).then_some((number, offsets))
-    })
 }
 
 /// Covers where a fragment belongs as well as its bytes, so that a misplaced or outdated fragment fails.

@@ -3,15 +3,14 @@
 //! The file has one block with eight copies of a label, whose layout no format may change. So a flipped
 //! bit never passes for another server or version, and never makes a store take over a stranger's data.
 
-use std::path::Path;
+use std::fmt;
 use std::sync::Arc;
-use std::{fmt, io};
 
 use sixfold_protocol::{ServerId, VolumeId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Options;
-use crate::disk::{BLOCK, Blocks, Disk, FileName, FolderDisk};
+use crate::disk::{BLOCK, Blocks, Disk, FileName};
 use crate::error::{Result, StoreError};
 use crate::format::{FORMAT, Migration, OLDEST_FORMAT};
 
@@ -39,10 +38,9 @@ impl Identity {
         xxh3_64(&self.label(0))
     }
 
-    /// The format and the owner of the store in a data folder, if it has one whose label can be read. This
-    /// neither locks nor changes the folder.
-    pub fn of_folder(folder: &Path) -> io::Result<Option<(u32, Self)>> {
-        Ok(FolderDisk::peek(folder, FileName::Identity)?.chunks_exact(SECTOR).find_map(Self::parse))
+    /// The format and the owner in the first copy of the label that can be read.
+    pub(crate) fn find(block: &[u8]) -> Option<(u32, Self)> {
+        block.chunks_exact(SECTOR).find_map(Self::parse)
     }
 
     pub(crate) fn write(self, disk: &dyn Disk) -> Result<()> {
@@ -58,7 +56,7 @@ impl Identity {
         options: &Options,
     ) -> Result<bool> {
         let block = Blocks::read(&**disk, FileName::Identity, BLOCK)?;
-        let Some((format, found)) = block.chunks_exact(SECTOR).find_map(Self::parse) else {
+        let Some((format, found)) = Self::find(&block) else {
             return Ok(false);
         };
         let due = format.checked_sub(OLDEST_FORMAT).and_then(|done| migrations.get(done as usize..));
@@ -101,7 +99,7 @@ impl Identity {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Store;
+    use crate::{FolderDisk, Store};
 
     const IDENTITY: Identity = Identity { volume: VolumeId(1), server: ServerId(2) };
 

@@ -18,7 +18,7 @@ use crate::wal_batch::WalBatch;
 
 /// Blocking work for a store. Several jobs may run at once and finish in any order.
 ///
-/// At most one WAL batch, two writes of bulk fragments, two prefetches and ten background jobs are out at a time, and with drives three more and one for each. The caller must
+/// At most one WAL batch, two writes of bulk fragments, two prefetches and ten background jobs are out at a time, and with drives up to eighteen more and one for each. The caller must
 /// not let a background job hold up an [urgent](Self::is_urgent) one.
 pub struct Job {
     storage: Arc<Storage>,

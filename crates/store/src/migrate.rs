@@ -141,7 +141,7 @@ mod tests {
 
     use super::*;
     use crate::FolderDisk;
-    use crate::extent_store::SEGMENT;
+    use crate::span::SEGMENT;
     use crate::span::{Place, Span};
 
     #[test]

@@ -90,7 +90,8 @@ impl Default for Options {
 impl Options {
     /// These options for a disk of this size, whose room the two WAL files must not take much of.
     pub(crate) fn for_disk(self, total_bytes: u64) -> Self {
-        Self { wal_bytes: self.wal_bytes.min(SMALL_WAL_BYTES.max(total_bytes / 128)), ..self }
+        let wal_bytes = self.wal_bytes.min(SMALL_WAL_BYTES.max(total_bytes / 128));
+        Self { wal_bytes, wal_growth_bytes: self.wal_growth_bytes.min(total_bytes / 256), ..self }
     }
 
     /// The WAL may grow this far while a checkpoint is slow. A restart may have to replay all of it.

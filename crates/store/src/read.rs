@@ -29,6 +29,7 @@ pub struct Read {
     newer: Vec<Span>,
     lookup: Option<SpanLookup>,
     cache: Cache,
+    skips_owed: bool,
     _guard: ReadGuard,
 }
 
@@ -41,12 +42,17 @@ impl Read {
         guard: ReadGuard,
     ) -> Self {
         assert!(newer.is_sorted_by(|a, b| a.stripes.end <= b.stripes.start));
-        Self { storage, inode, newer, lookup, cache: Cache::Use, _guard: guard }
+        Self { storage, inode, newer, lookup, cache: Cache::Use, skips_owed: false, _guard: guard }
     }
 
     /// The same read, for a rebuild. It leaves most of a drive's time to clients.
     pub fn in_spare_time(self) -> Self {
         Self { cache: Cache::Spare, ..self }
+    }
+
+    /// The same read, without the fragments in lost segments. An old copy of a drive has some of those, and they must leave too.
+    pub fn without_owed(self) -> Self {
+        Self { skips_owed: true, ..self }
     }
 
     /// Whether [`load`](Self::load) will block, on the index or on the extent store.
@@ -71,11 +77,10 @@ impl Read {
             spans = all.iter().collect();
         }
         spans.retain(|span| span.place != Place::Hole);
+        let extents = extents(&spans);
+        spans.retain(|span| !(self.skips_owed && self.storage.routes().is_owed(span)));
         self.storage.streams().read_ahead(&self.storage, self.inode, &spans, self.cache)?;
-        Ok(FragmentRange {
-            extents: extents(&spans),
-            fragments: load(&self.storage, self.inode, &spans, self.cache),
-        })
+        Ok(FragmentRange { extents, fragments: load(&self.storage, self.inode, &spans, self.cache) })
     }
 }
 

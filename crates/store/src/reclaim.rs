@@ -12,8 +12,8 @@ use std::sync::Arc;
 use rangemap::RangeSet;
 
 use crate::disk::{Disk, FileName};
-use crate::extent_store::{SEGMENT, segments};
-use crate::span::not_empty;
+use crate::extent_store::segments;
+use crate::span::{SEGMENT, not_empty};
 
 /// While a guard lives, no block that was in use when it was made is punched out.
 pub(crate) type ReadGuard = Arc<()>;

@@ -16,11 +16,11 @@ use crate::Identity;
 use crate::checkpoint::Mark;
 use crate::disk::{Batch, Disk, FileName, Index};
 use crate::error::{Result, StoreError};
-use crate::extent_store::numbered_segments;
 use crate::format::{self, row};
 use crate::kept;
 use crate::replicas::count_in;
 use crate::segments::SegmentRow;
+use crate::span::numbered_segments;
 use crate::storage::Storage;
 use crate::superblock::SuperblockFile;
 

@@ -13,10 +13,9 @@ use sixfold_format::Form;
 
 use crate::disk::{Batch, DriveId, FileName};
 use crate::error::Result;
-use crate::extent_store::numbered_segments;
 use crate::format::{self, row};
 use crate::reclaim::ReadGuard;
-use crate::span::Span;
+use crate::span::{Span, numbered_segments};
 use crate::storage::Storage;
 use crate::superblock::SuperblockFile;
 

@@ -11,6 +11,18 @@ pub(crate) const CHECKSUM: usize = 4;
 /// The distance from one fragment of a span to the next, in the extent store.
 pub(crate) const STRIDE: usize = CHECKSUM + FRAGMENT;
 
+/// The extent store's addresses are cut into files of this size.
+pub(crate) const SEGMENT: u64 = 256 << 20;
+
+/// Each segment that the addresses touch, with their offsets in it.
+pub(crate) fn numbered_segments(addresses: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
+    (addresses.start / SEGMENT..addresses.end.div_ceil(SEGMENT)).filter_map(move |number| {
+        let base = number * SEGMENT;
+        let offsets = addresses.start.saturating_sub(base)..SEGMENT.min(addresses.end - base);
+        (!offsets.is_empty()).then_some((number, offsets))
+    })
+}
+
 /// Bytes of the extent store that nothing refers to any more.
 pub(crate) type Dead = RangeSet<u64>;
 

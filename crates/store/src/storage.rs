@@ -20,7 +20,7 @@ use crate::format::{self, row};
 use crate::span::Span;
 
 /// Bad fragments that find no room among the reports are found again by the next read or scrub.
-const REPORTS_MAX: usize = 4096;
+const REPORTS_MAX: usize = 4096 * crate::verify::LANES_MAX;
 
 /// The index in a folder panics on a longer key. The limit is kept here, so that an index in memory has it too.
 pub(crate) const KEY_BYTES_MAX: usize = u16::MAX as usize;

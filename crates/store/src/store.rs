@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use sixfold_protocol::drive::DriveHealth;
-use sixfold_protocol::entry::{Extent, FragmentRange};
+use sixfold_protocol::entry::{Extent, FragmentRange, LogEntry};
 use sixfold_protocol::generation::{Superblock, Synced};
 use sixfold_protocol::inventory::{self, Scope};
 use sixfold_protocol::item::{Key, Page};
@@ -25,7 +25,7 @@ use crate::drives::mover::Pressure;
 use crate::drives::owed::{self, Runs as OwedRuns};
 use crate::drives::{Drives, Flash, Standing};
 use crate::error::Result;
-use crate::extent_store::{ExtentStore, SEGMENT};
+use crate::extent_store::ExtentStore;
 use crate::format::row;
 use crate::job::{Done, Job, StoreWork};
 use crate::kept_copies::{Copying, KeptCopies};
@@ -40,6 +40,7 @@ use crate::replicas::{InventoryRows, Replicas};
 use crate::schedule::{CheckpointTimer, JobQueue};
 use crate::scrub::{Repacker, Scrubber};
 use crate::segments::SegmentChecker;
+use crate::span::{SEGMENT, STRIDE};
 use crate::storage::{Storage, check_key};
 use crate::superblock::{Notes, SuperblockFile};
 use crate::verify::Verifier;
@@ -487,10 +488,10 @@ impl Store {
         }
     }
 
-    /// Has a job read the next fragments of an unverified store, unless one is doing so. The bad ones are
+    /// Has jobs read the next fragments of an unverified store, unless enough are doing so. The bad ones are
     /// [reported](Self::poll_damaged).
     pub fn verify_more(&mut self) {
-        if let Some(step) = self.verifier.poll_step(self.reclaimer.guard()) {
+        while let Some(step) = self.verifier.poll_step(self.drives.count(), self.reclaimer.guard()) {
             self.jobs.push(StoreWork::Verify(step));
         }
         self.drives
@@ -637,6 +638,19 @@ impl Store {
             && self.extent_store.unwritten_bytes() < self.options.unwritten_bytes_max()
     }
 
+    /// Whether a leader's entry may be accepted. Leaders go by the room that they last heard of, so a burst may go on into the
+    /// reserve. Its fragments must leave room for the entries that are `needed` to end it, and theirs for deletions.
+    pub fn has_room_to_accept(&self, entry: &LogEntry, is_needed: bool) -> bool {
+        let (room, fragments) = (self.unclaimed(), entry.change.runs.count() as u64);
+        // While leaders are told of room, all must pass, or they would send a large entry again and again.
+        self.has_room()
+            && (fragments == 0
+                || unless_planted!(room.spare_bytes() > 0, "accept-a-burst-down-to-the-floor", true)
+                || self
+                    .unclaimed_after(entry.weight() as u64)
+                    .may_overrun(fragments * STRIDE as u64, is_needed))
+    }
+
     /// Whether enough of the reserve would be left for deletions, after a change with so many fragments that no quorum needs.
     pub fn has_room_to_follow(&self, fragments: usize) -> bool {
         self.unclaimed().may_follow((fragments * FRAGMENT) as u64)
@@ -674,8 +688,8 @@ impl Store {
         let moved_stripes = self.drives.unsaved().map_or(0, |(bytes, _)| bytes / FRAGMENT as u64);
         let frees_much = self.memtables.active().deleted_stripes().max(moved_stripes)
             >= self.options.much_deleted_bytes() / FRAGMENT as u64;
-        // Only a checkpoint shows how far a drive's rebuild has come.
-        let age_max = has_changes.then_some(if frees_much || self.owes() {
+        // Only a checkpoint shows how far a drive's rebuild or drain has come.
+        let age_max = has_changes.then_some(if frees_much || self.owes() || self.drives.is_emptying() {
             self.options.idle
         } else {
             self.options.age
@@ -683,7 +697,7 @@ impl Store {
         if self.timer.is_due(now, self.wal.serial(), age_max, &self.options) {
             self.begin_checkpoint();
         }
-        self.jobs.tick(now, self.capacity.is_above_floor());
+        self.jobs.tick(now, self.capacity.has_any_room());
         if let Some(step) =
             self.scrubber.poll_step(now, self.reclaimer.guard(), self.drives.held_bytes(), &self.options)
         {
@@ -776,7 +790,7 @@ impl Store {
             StoreWork::WalBatch(batch) => {
                 self.stats.syncs += 1;
                 self.stats.wal_bytes += batch.length;
-                self.wal.handle_synced(batch);
+                self.capacity = self.capacity.less(self.wal.handle_synced(batch));
             }
             StoreWork::Pack(pack) => {
                 self.extent_store.handle_written(&pack);
@@ -950,8 +964,14 @@ impl Store {
         self.capacity = self.capacity.less(bytes);
     }
 
-    /// The capacity that will be left once all that has been logged is in the extent store.
+    /// The capacity that will be left once all that has been logged is in the WAL and the extent store.
     fn unclaimed(&self) -> Capacity {
-        self.capacity.less(self.memtables.unwritten_bytes() + self.extent_store.unwritten_bytes())
+        self.unclaimed_after(0)
+    }
+
+    /// The same if so many more bytes go to the WAL.
+    fn unclaimed_after(&self, wal_bytes: u64) -> Capacity {
+        let fragment_bytes = self.memtables.unwritten_bytes() + self.extent_store.unwritten_bytes();
+        self.capacity.less(fragment_bytes + self.wal.claimed_bytes(wal_bytes, &self.options))
     }
 }

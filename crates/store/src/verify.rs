@@ -2,8 +2,11 @@
 //!
 //! Catching up compares only versions. But whatever made a folder old or damaged may also have taken fragments whose
 //! rows are still there, and the scrub would need weeks to find those.
+//!
+//! One step reads one drive at a time. So a store with drives cuts its rows into **lanes**, whose steps run side by side.
 
 use crate::disk::{BLOCK, Cache};
+use crate::drives::moved::Keys;
 use crate::error::Result;
 use crate::format::{self, row};
 use crate::reclaim::ReadGuard;
@@ -12,31 +15,34 @@ use crate::{kept, read};
 
 /// A step reads about this much, which is too little to find more bad runs than the store keeps reports of.
 const STEP_BYTES: u64 = 4 << 20;
+/// Lanes meet at a drive by chance, so it takes more of them to keep all drives busy.
+const LANES_FOR_EACH_DRIVE: usize = 3;
+/// Each takes one of the threads that small reads need too.
+pub(crate) const LANES_MAX: usize = 16;
 
 /// How far a store is with verifying its fragments.
 pub(crate) enum Verifier {
     Verified,
-    /// The next step starts at this key.
-    Due(Vec<u8>),
-    Reading,
-    /// All fragments have been read, and the bad ones may still await repair.
-    AllRead,
+    Due,
+    /// What is left of the lanes that have no step out, and how many have one. With neither, all fragments have been read,
+    /// and the bad ones may still await repair.
+    Reading(Vec<Keys>, usize),
 }
 
-/// One job. It starts at the cursor, and leaves the next step's there if there is to be one.
+/// One job. It leaves of its lane's rows what it has not read.
 pub(crate) struct Step {
-    cursor: Option<Vec<u8>>,
+    rest: Keys,
     _guard: ReadGuard,
 }
 
 impl Verifier {
     pub(crate) fn new(is_unverified: bool) -> Self {
-        if is_unverified { Self::Due(row::all(row::Kind::Span).start) } else { Self::Verified }
+        if is_unverified { Self::Due } else { Self::Verified }
     }
 
     pub(crate) fn begin(&mut self) {
         if !self.is_active() {
-            *self = Self::new(true);
+            *self = Self::Due;
         }
     }
 
@@ -44,19 +50,27 @@ impl Verifier {
         !matches!(self, Self::Verified)
     }
 
-    pub(crate) fn poll_step(&mut self, guard: ReadGuard) -> Option<Step> {
-        let Self::Due(cursor) = self else { return None };
-        let step = Step { cursor: Some(std::mem::take(cursor)), _guard: guard };
-        *self = Self::Reading;
+    pub(crate) fn poll_step(&mut self, drives: usize, guard: ReadGuard) -> Option<Step> {
+        if let Self::Due = self {
+            let count = (LANES_FOR_EACH_DRIVE * drives).clamp(1, LANES_MAX);
+            let lane =
+                |lane| [row::Kind::Span, row::Kind::KeptSpan].map(|it| row::share(it, lane, count)).into();
+            *self = Self::Reading((0..count).map(lane).collect(), 0);
+        }
+        let Self::Reading(lanes, steps) = self else { return None };
+        let step = Step { rest: lanes.pop()?, _guard: guard };
+        *steps += 1;
         Some(step)
     }
 
     pub(crate) fn handle_step(&mut self, step: Step) {
-        *self = step.cursor.map_or(Self::AllRead, Self::Due);
+        let Self::Reading(lanes, steps) = self else { unreachable!("it reads until its last step is done") };
+        *steps -= 1;
+        lanes.extend(Some(step.rest).filter(|rest| !rest.is_empty()));
     }
 
     pub(crate) fn end_if_all_read(&mut self) {
-        if let Self::AllRead = self {
+        if matches!(self, Self::Reading(lanes, 0) if lanes.is_empty()) {
             tracing::info!("this store's fragments have been verified");
             *self = Self::Verified;
         }
@@ -65,22 +79,23 @@ impl Verifier {
 
 impl Step {
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
-        let Some(cursor) = self.cursor.clone() else { return Ok(()) };
-        let (mut bytes, mut next) = (0, None);
-        for row in kept::all_spans_from(&cursor).into_iter().flat_map(|keys| storage.scan(keys)) {
-            let (key, value) = row?;
-            if bytes >= STEP_BYTES {
-                next = Some(key.to_vec());
-                break;
+        let mut bytes = 0;
+        while let Some(keys) = self.rest.front_mut() {
+            for row in storage.scan(keys.clone()) {
+                let (key, value) = row?;
+                if bytes >= STEP_BYTES {
+                    keys.start = key.to_vec();
+                    return Ok(());
+                }
+                bytes += BLOCK + kept::check_row(storage, &key, &value)?.unwrap_or(0);
+                if let Some(inode) = row::span_owner(&key) {
+                    let span = storage.decode::<format::Span>(&value)?;
+                    bytes += span.addresses().map_or(0, |stored| stored.end - stored.start);
+                    read::load(storage, inode, &[span], Cache::Bypass);
+                }
             }
-            bytes += BLOCK + kept::check_row(storage, &key, &value)?.unwrap_or(0);
-            if let Some(inode) = row::span_owner(&key) {
-                let span = storage.decode::<format::Span>(&value)?;
-                bytes += span.addresses().map_or(0, |stored| stored.end - stored.start);
-                read::load(storage, inode, &[span], Cache::Bypass);
-            }
+            self.rest.pop_front();
         }
-        self.cursor = next;
         Ok(())
     }
 }

@@ -33,6 +33,8 @@ pub(crate) struct Wal {
     number: u64,
     /// How much of each file has ever been written.
     lengths: [u64; 2],
+    /// What the batch that is being written adds to its file.
+    growing_bytes: u64,
     firsts: Firsts,
     /// The serial of the last record.
     serial: u64,
@@ -74,6 +76,7 @@ impl Wal {
             offset: 0,
             number: start.number,
             lengths,
+            growing_bytes: 0,
             firsts,
             serial: 0,
             draining: false,
@@ -181,18 +184,16 @@ impl Wal {
         if self.writing.is_some() || !is_due {
             return None;
         }
+        self.growing_bytes = self.next_growth_bytes(0, options);
         let Group { records, waiters } =
             std::mem::replace(&mut self.gathering, std::mem::take(&mut self.spare));
         self.writing = Some(waiters);
         let (offset, number) = (self.offset, self.number);
         self.offset += wal_batch::size(&records);
         self.number += 1;
-        let mut end = self.offset;
         let length = &mut self.lengths[usize::from(self.file)];
-        if end > *length {
-            end = (end + options.wal_growth_bytes).next_multiple_of(BLOCK);
-            *length = end;
-        }
+        *length += self.growing_bytes;
+        let end = if self.growing_bytes > 0 { *length } else { self.offset };
         Some(WalBatch {
             seal: Seal::of_secret(self.secret),
             file: self.file,
@@ -203,7 +204,24 @@ impl Wal {
         })
     }
 
-    pub(crate) fn handle_synced(&mut self, WalBatch { file, offset, number, mut records, .. }: WalBatch) {
+    /// What the gathering batch would add to its file, with so many more bytes of records.
+    fn next_growth_bytes(&self, more_bytes: u64, options: &Options) -> u64 {
+        let end = self.offset + wal_batch::size(&self.gathering.records) + more_bytes;
+        let length = self.lengths[usize::from(self.file)];
+        if end <= length || self.gathering.records.is_empty() && more_bytes == 0 {
+            return 0;
+        }
+        (end + options.wal_growth_bytes).next_multiple_of(BLOCK) - length
+    }
+
+    /// The room that the files will still take from the disk, for all that has been logged and so many more bytes.
+    pub(crate) fn claimed_bytes(&self, more_bytes: u64, options: &Options) -> u64 {
+        self.growing_bytes + self.next_growth_bytes(more_bytes, options)
+    }
+
+    /// Returns by how much the batch has made its file grow.
+    pub(crate) fn handle_synced(&mut self, batch: WalBatch) -> u64 {
+        let WalBatch { file, offset, number, mut records, .. } = batch;
         if offset == 0 {
             self.firsts[usize::from(file)] = number;
         }
@@ -213,6 +231,7 @@ impl Wal {
             records.clear();
             self.spare = Group { records, waiters };
         }
+        std::mem::take(&mut self.growing_bytes)
     }
 
     /// Goes on at the start of the other file, whose records must all be in the index by now. The file that is left

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Registry, Token, Waker};
 use parking_lot::{Condvar, Mutex};
+use sixfold_machine::LinkId;
 use sixfold_machine::{Clock, Instant};
 
 use crate::SystemClock;
@@ -29,6 +30,13 @@ use crate::timing::{GATHER_MAX, LONG_SWEEP, WATCH_EVERY_MAX, WATCH_EVERY_MIN};
 
 /// The bits of a token above these name its station. In a crew with one station they may be anything.
 pub(crate) const STATION_SHIFT: u32 = 48;
+/// A server's two machines are the first stations of its crew.
+pub(crate) const FIRST_IO_STATION: usize = 2;
+
+/// The index of the I/O station that admitted this link, if one did.
+pub(crate) fn admitted_by(link: LinkId) -> Option<usize> {
+    ((link.0 >> STATION_SHIFT) as usize).checked_sub(FIRST_IO_STATION)
+}
 const WAKER: Token = Token(usize::MAX);
 /// The most sockets that one look reports.
 const EVENTS_MAX: usize = 64;

@@ -14,9 +14,6 @@ use crate::links::{Admitted, Link, Links};
 use crate::readiness::Ready;
 use crate::{Fault, Policy};
 
-/// A server's two machines are the first stations of its crew.
-pub(crate) const FIRST_IO_STATION: usize = 2;
-
 /// Whose links a station has.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Callers {
@@ -57,11 +54,6 @@ pub(crate) struct Received<P: Policy> {
     pub(crate) failed: Vec<LinkId>,
     /// Whether some socket has more to read already.
     pub(crate) has_more: bool,
-}
-
-/// The index of the I/O station that admitted this link, if one did.
-pub(crate) fn admitted_by(link: LinkId) -> Option<usize> {
-    ((link.0 >> STATION_SHIFT) as usize).checked_sub(FIRST_IO_STATION)
 }
 
 impl<P: Policy> IoStation<P> {

@@ -15,8 +15,8 @@ use sixfold_machine::hash::HashMap;
 use sixfold_machine::{Action, Event, LinkId};
 
 use crate::Policy;
-use crate::crew::Crew;
-use crate::io_station::{Callers, Command, FIRST_IO_STATION, IoStation, Received, admitted_by};
+use crate::crew::{Crew, FIRST_IO_STATION, admitted_by};
+use crate::io_station::{Callers, Command, IoStation, Received};
 use crate::links::Admitted;
 use crate::readiness::Ready;
 

@@ -23,7 +23,7 @@ use self::bulk::Bulk;
 use self::standby::Standbys;
 use crate::channel::TURN_BYTES;
 use crate::credit::Credit;
-use crate::io_station::admitted_by;
+use crate::crew::admitted_by;
 use crate::peer_limits::Share;
 use crate::pipe::Pipe;
 use crate::policy::{Reply, ServerId};

@@ -2,11 +2,13 @@
 //!
 //! A job goes to an idle thread, or else to a new one. So a job never waits behind a stuck one, unless the pool has
 //! reached its limit of threads. A thread that has long been idle ends.
+//!
+//! The thread that was busy last gets the next job. Its caches are warm, and if they took turns, none would ever be idle for long.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle, Thread};
+use std::time::{Duration, Instant};
 
 const IDLE_MAX: Duration = Duration::from_secs(10);
 
@@ -20,7 +22,6 @@ pub struct Pool<J> {
 
 struct Shared<J> {
     queue: Mutex<Queue<J>>,
-    changed: Condvar,
     work: Box<dyn Fn(J) + Send + Sync>,
 }
 
@@ -29,7 +30,8 @@ struct Queue<J> {
     threads: usize,
     /// So many stay however idle they are.
     threads_min: usize,
-    idle_threads: usize,
+    /// Those that wait for a job, and have not been woken.
+    idle: Vec<Thread>,
     closed: bool,
 }
 
@@ -49,8 +51,8 @@ impl<J: Send + 'static> Pool<J> {
         work: impl Fn(J) + Send + Sync + 'static,
     ) -> Self {
         let queue =
-            Queue { jobs: VecDeque::new(), threads: 0, threads_min: 0, idle_threads: 0, closed: false };
-        let shared = Shared { queue: Mutex::new(queue), changed: Condvar::new(), work: Box::new(work) };
+            Queue { jobs: VecDeque::new(), threads: 0, threads_min: 0, idle: Vec::new(), closed: false };
+        let shared = Shared { queue: Mutex::new(queue), work: Box::new(work) };
         Self { name, threads: Vec::new(), threads_max, shared: Arc::new(shared) }
     }
 
@@ -58,12 +60,11 @@ impl<J: Send + 'static> Pool<J> {
     pub fn submit(&mut self, job: J) {
         let mut queue = self.shared.lock();
         queue.jobs.push_back(job);
-        let has_taker = queue.jobs.len() <= queue.idle_threads;
+        let taker = queue.idle.pop();
         drop(queue);
-        if has_taker {
-            self.shared.changed.notify_one();
-        } else {
-            self.grow();
+        match taker {
+            Some(thread) => thread.unpark(),
+            None => self.grow(),
         }
     }
 
@@ -90,7 +91,7 @@ impl<J> Drop for Pool<J> {
     /// Finishes every job that was submitted.
     fn drop(&mut self) {
         self.shared.lock().closed = true;
-        self.shared.changed.notify_all();
+        self.threads.iter().for_each(|thread| thread.thread().unpark());
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
@@ -107,17 +108,28 @@ impl<J> Shared<J> {
     }
 
     fn next_job(&self) -> Option<J> {
-        let mut queue = self.lock();
-        queue.idle_threads += 1;
-        let is_idle = |queue: &mut Queue<J>| queue.jobs.is_empty() && !queue.closed;
-        queue = self.changed.wait_timeout_while(queue, IDLE_MAX, is_idle).ok()?.0;
-        if queue.threads <= queue.threads_min {
-            queue = self.changed.wait_while(queue, is_idle).ok()?;
+        let (mut queue, mut idle_since) = (self.lock(), None);
+        loop {
+            if let Some(job) = queue.jobs.pop_front() {
+                return Some(job);
+            }
+            let may_end = queue.threads > queue.threads_min;
+            let left = IDLE_MAX.saturating_sub(idle_since.get_or_insert_with(Instant::now).elapsed());
+            if queue.closed || may_end && left.is_zero() {
+                queue.threads -= 1;
+                return None;
+            }
+            let this = thread::current();
+            queue.idle.push(this.clone());
+            drop(queue);
+            if may_end {
+                thread::park_timeout(left)
+            } else {
+                thread::park()
+            }
+            queue = self.lock();
+            queue.idle.retain(|other| other.id() != this.id());
         }
-        let job = queue.jobs.pop_front();
-        queue.idle_threads -= 1;
-        queue.threads -= usize::from(job.is_none());
-        job
     }
 }
 
@@ -146,5 +158,27 @@ mod tests {
             finished.recv_timeout(Duration::from_secs(30)).unwrap();
         }
         assert_eq!(pool.threads.len(), 2);
+    }
+
+    #[test]
+    fn jobs_that_come_one_by_one_leave_the_other_threads_idle() {
+        let (done, finished) = channel();
+        let mut pool = Pool::new("test", 4, move |gate: Receiver<()>| {
+            let _ = gate.recv();
+            let _ = done.send(thread::current().id());
+        });
+        let (shut, gates): (Vec<Sender<()>>, Vec<_>) = (0..4).map(|_| channel()).unzip();
+        gates.into_iter().for_each(|gate| pool.submit(gate));
+        drop(shut);
+        finished.iter().take(4).for_each(drop);
+        let run_one = |_| {
+            while pool.shared.lock().idle.len() < pool.threads.len() {
+                thread::yield_now();
+            }
+            pool.submit(channel().1);
+            finished.recv().unwrap()
+        };
+        let takers = Vec::from_iter((0..20).map(run_one));
+        assert!(takers.iter().all(|taker| *taker == takers[0]), "{takers:?}");
     }
 }

@@ -40,10 +40,19 @@ fn nanoseconds(clock: ClockId) -> i128 {
 /// Sets [`RETRANSMIT_MIN`]. Kernels before 6.15 refuse the option, and keep their own timeout.
 pub(crate) fn retransmit_sooner(socket: &TcpStream) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
-    let micros = RETRANSMIT_MIN.as_micros() as libc::c_int;
-    let (value, length) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+    set_tcp_option(socket, TCP_RTO_MIN_US, RETRANSMIT_MIN.as_micros() as libc::c_int);
+}
+
+/// Has the kernel hold acknowledgements back for up to 40 ms, so that they can go with the next message. It stops doing that
+/// whenever one has waited in vain, and then sends a packet for each small message that is read.
+pub(crate) fn delay_acknowledgements(socket: &TcpStream) {
+    set_tcp_option(socket, libc::TCP_QUICKACK, 0);
+}
+
+fn set_tcp_option(socket: &TcpStream, option: libc::c_int, setting: libc::c_int) {
+    let (value, length) = ((&raw const setting).cast(), size_of_val(&setting) as libc::socklen_t);
     // SAFETY: the socket is open, and the call only reads `length` bytes at `value`, which outlives it.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, value, length) };
 }
 
 /// Whether a packet has timed out, and none has been acknowledged since.
@@ -57,6 +66,14 @@ pub(crate) fn least_round_trip(socket: &TcpStream) -> Duration {
     // These bytes are `tcpi_min_rtt`, which the C library's header lacks.
     let [.., a, b, c, d] = tcp_info::<152>(socket);
     Duration::from_micros(u32::from_ne_bytes([a, b, c, d]).into())
+}
+
+/// How many packets a connection has sent, with its bare acknowledgements.
+#[cfg(test)]
+pub(crate) fn count_segments_sent(socket: &TcpStream) -> u32 {
+    // These bytes are `tcpi_segs_out`.
+    let [.., a, b, c, d] = tcp_info::<140>(socket);
+    u32::from_ne_bytes([a, b, c, d])
 }
 
 /// The start of the kernel's `tcp_info`, or zeros.

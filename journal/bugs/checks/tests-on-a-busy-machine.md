@@ -10,6 +10,9 @@
 
 **Fix.** Its cluster is on a tmpfs, with the same calls and limit. With the count of locked calls taken out of the mount, it still fails, for two pairs. We did not count the mount's expired waits instead, since that would miss a stall of any new kind.
 
+**It has failed once more since,** for appends beside links, in a check that shared its machine with builds at a load of over 200. That run left no times, so the cause is not proven.
+We looked for a timer. In 187 runs of that pair on three builds, at a load of 110 to 140, no single call took over 125 ms. But the test times a link, a rename and an unlink as one, and on a crowded machine those have reached 357 and 508 ms together. The test is unchanged.
+
 ## Flipped bits took five minutes
 
 `no_flipped_bit_gives_a_wrong_or_missing_row` opens the index twice for each of its bytes, and each open syncs. It took 153 s beside builds, and timed out in `fsync` beside 21 clusters.

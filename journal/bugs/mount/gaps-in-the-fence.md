@@ -25,4 +25,4 @@ We kept the fence, because the raise misplaced writes.
 | `refusals-after-a-gap` | The kernel uses its size before the call waits | Nothing is known, short of a false size |
 | `hidden-calls-use-an-old-end` | The mount cannot see such a call's arguments, and lets it pass | 32-bit calls [are decoded](unprivileged-mounts.md). A security module still hides some. Nothing tells their copies from plain reads, or their locks from others, so a refusal would hit those too |
 | `lease-holders-read-is-refused` | The kernel opens the file for each event | Nothing is known. Linux 7.3 refused a group that would open no file (`FAN_REPORT_FID`, `O_PATH`), and an open that waits would hold the read for 45 s |
-| `signal-spares-a-fenced-read` | fanotify's wait ends only for a kill, and it cannot pass `EINTR` on | Nothing is known. Any other error would fail a call that `SA_RESTART` should repeat |
+| `signal-spares-a-sendfile` | fanotify's wait ends only for a kill, and it cannot pass `EINTR` on | Nothing is known. Any other error would fail a call that `SA_RESTART` should repeat |

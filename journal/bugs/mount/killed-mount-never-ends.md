@@ -39,4 +39,8 @@ Only an abort fails requests that nobody has read (`fuse_abort_conn`), both noti
 With no keeper [to hold them open](../../decisions/dead-relays.md), calls also fail while they can still land.
 
 **The pin's turn.** After an unmount the mount closes its pin, and that thread waits for `FUSE_DESTROY`. A kill at that moment, as when a container ends just after `umount -l`, left it waiting for ever with the device open in its own table.
-`a_caller_that_proc_does_not_show_keeps_its_groups` hung so once on overloaded cores. The pin is now closed last by a thread without the device. We found no way to stage that moment, so no test fails reliably without this.
+`a_caller_that_proc_does_not_show_keeps_its_groups` hung so once on overloaded cores. The pin is now closed last by a thread without the device. `a_mount_ends_when_it_is_killed_with_its_keeper_while_its_pin_awaits_the_last_answer` stages that moment by stopping only the thread that reads requests.
+
+**A second way, which is open too.** A script killed a mount together with its keeper while 12,000 threads read one file. Seven minutes later 1,298 of those still waited, beyond any kill, and no file was mapped.
+Five of the keeper's `asker` threads were inside the `ioctl` by which the turnstile asks the mount, and their table of descriptors had the device. So they waited for a connection that only their own end would close.
+An abort ended it. We saw this once, and it has no test. The cure is probably the pin's: askers without the device.

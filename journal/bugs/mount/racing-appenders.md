@@ -13,6 +13,7 @@ Forty appenders 2 ms apart fell from 3,584 to 1,466 appends a second, in one run
 
 A model that tried to break this paused three appenders 0.4 s apart, and one append took 1.35 s. It waits for the notice before it, and then for its own.
 That is the known issue `silent-holders-add-up`. The cure would be several notices under way at once, which we have not built.
+To replace a late notice by a newer one would pass the test, but not help a busy log, whose window is full by then. A real cure lifts the window too, and sends more notices just when they are slow.
 
 An append that itself overlaps another machine's needs [more](../../decisions/append-positions.md).
 

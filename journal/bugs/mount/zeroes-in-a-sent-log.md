@@ -1,25 +1,34 @@
-# `sendfile` can send zeroes from a log that another machine stores into and truncates
+# A page that was served for a cut outlasted the last `close`, and went stale
 
-**Open.** The cause is not known.
+**Fixed.** `no_page_of_a_cut_outlasts_the_last_close` stages it between simulated kernels.
 
-**Found by** `sendfile_neither_stalls_nor_sends_zeroes_beside_a_machine_that_stores_and_truncates`, once in the whole check. Loops of that test, over twenty at once on 32 overloaded cores, then gave:
+**Found by** `sendfile_neither_stalls_nor_sends_zeroes_beside_a_machine_that_stores_and_truncates`, in about one run of a hundred on overloaded cores. Both senders always had the same zeroes, up to the end of the copy.
 
-| Build | Runs | Failures |
-|---|---|---|
-| Before [the mount's fewer questions](../../decisions/needless-questions.md) | 120 | 1 |
-| With them | 120 | 2 |
-| With some of them taken back | 124 | 0 |
+## The cause
 
-Those counts cannot tell the builds apart. A script whose readers opened the file only every 10 to 100 ms found no zero in 43,000 calls.
+A page-in that holds a cut up is answered without a lease, and the end of the cut drops that page again. But the last `close` swept only a node with a shared lease, and then forgot its record of pages.
+If the refresher was slow to return, the end of the cut found no record, and dropped nothing. The kernel kept a page of which the mount knew nothing. Every later notice passed it by, so an append showed its padding, and an overwrite would not have shown at all.
 
-**How it showed.** The zeroes were at bytes 135 to 2,371, 100 to 2,039, 232 to 3,154 and 486 to 1,623. They always ran to the end of the copy, and **each time both senders had the same length and the same zeroes.**
+## The fix
 
-| Guess | For and against |
-|---|---|
-| The file had those zeroes. The cutter's `fstat` gave a size from before its last cut, so its next `ftruncate` made the file longer | It explains why two threads agree. Nobody has read the file at that moment |
-| The reader's kernel kept a page that was filled to one size, under a larger one | So does this |
-| It is the limit [zeroes after an append](../../decisions/page-leases.md#the-kernels-limits), which takes a lost processor | Each run of zeroes is as long as an append can be. But both threads would have to lose theirs at the same point, four times out of four |
+A node counts as shared while it has a served page and no exclusive lease, whether or not it has a reference. So a notice, a gap and the last `close` all sweep that page, and the record stays until they have.
 
-**Next.** Make the cutter note each size that it reads and sets, and print those with a failure. That tells the first guess from the others.
+## What it may cost
 
-**Wrong turn.** We blamed the newest change, and took three parts of it back before the older build had failed. A failure of one run in a hundred needs hundreds of runs of each build.
+With the fix, the program of step 1 below found no zeroes in 1,103 runs of 10 s. Without it, it found them in 3 of 876, all under the one kind of load with which we began, where the fixed build then had none in 422.
+
+**But 13 more runs of the fixed build ended in `SIGBUS`, and none of the old one.** Ten came while the cores were sixteen times overloaded, with no old build beside them. Side by side it was 3 of 684 against 0 of 678, which chance gives one time in eight.
+Those three were loads on the machine that appends. That looks like `store-beside-a-cut`, which is older than the fix. The fix may make it likelier: a notice that has waited 0.1 s for a cut now drops this page as it does any other, and the next fault can meet the cut.
+To leave the page would risk old bytes, which is worse than an error. We have not traced it.
+
+## How we got there
+
+1. A program with the test's five roles noted every call, and read the file again after a failure. Eighteen copies on overloaded cores failed once in 90 runs of 10 s.
+2. Its record settled three guesses at once. A plain `read` had no zeroes, so the file was sound. A second `sendfile` had them too, so no thread had merely lost its processor. And the sends had taken 10 µs since well before, through another machine's exclusive lease. So a page had been lost track of.
+3. Only one path serves a page without a lease. A log line where the record is forgotten fired twice in 108 runs, and those two runs were the two that failed.
+4. The first three staged tests passed. It takes a `close` and an `open` inside one cut, so that the shared lease has gone while the cut's bytes are still kept.
+
+## Wrong turns
+
+We first blamed [the newest change](../../decisions/needless-questions.md), and took three parts of it back before the older build had failed too: 1 run in 120, against 2 in 120 and then 0 in 124. Those counts cannot tell builds apart.
+A record of one failure said more than all of them. Our leading guess had been that the cutter's `fstat` was stale.

@@ -14,7 +14,7 @@ We put each suspect behind a switch, and noted when the last program was done. T
 
 **Cause.** The change that locked files ahead had also left a busy creator's files to the directory's home, which was swamped. The lock ahead alone explains little of it.
 
-**Fix.** That change is undone, and kept as [a patch](../../unfinished/lock-ahead.patch).
+**Fix.** That change was undone. It has since [come back](../../decisions/hops-of-a-publish.md) in a form that leaves a busy creator its locks.
 
 **A wrong guess.** The first trace showed renames of unique names going as errands, because their leases had lapsed. An errand cannot end within its 2.4 s in such a set, and was sent again up to eight times.
 That was real, but curing it did not pass the test, and the test passes without the cure. A name has since counted as contended only while the directory's permissions are leased. An errand that is too slow is still sent again.

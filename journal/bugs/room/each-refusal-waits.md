@@ -11,4 +11,6 @@ An early refusal would then be a false error. The mount cannot release the kerne
 
 **The cost.** A program that repeats a refused change at once gets its next `EROFS` after 0.2 s, even if the servers would have been back within 5 s.
 
+**Why it stays.** A request does not say how long it has queued in the kernel. Its thread would tell a repeat from a call that has queued, but writers that repeat their refused calls would then block the directory for 5 s each again.
+
 **The test.** `changes_of_names_in_a_row_wait_once_for_stopped_servers_and_go_on_when_those_are_back`.

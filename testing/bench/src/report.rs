@@ -131,9 +131,11 @@ pub struct Second {
 
 impl Report {
     pub(crate) fn new(args: &Args, tally: &Tally) -> Self {
-        let seconds = args.seconds as f64;
-        let figures = |count: &Count| Figures::new(count, seconds);
         let all = tally.total(|_| true);
+        // A desk finishes its first day, however long that takes.
+        let day = (args.workload == Workload::Everyday).then(|| all.took / args.clients());
+        let seconds = day.unwrap_or_default().as_secs_f64().max(args.seconds as f64);
+        let figures = |count: &Count| Figures::new(count, seconds);
         let per_operation = |amount: f64| amount / tally.in_time.max(1) as f64;
         let us_per_operation = |cpu_seconds: f64| per_operation(cpu_seconds * 1e6);
         let kinds: BTreeMap<_, _> = tally.kinds.iter().map(|(&kind, count)| (kind, figures(count))).collect();

@@ -64,8 +64,8 @@ fn three_calls_that_contend_are_atomic_and_end() {
 }
 
 #[test]
-fn three_calls_end_although_they_hold_their_names() {
-    hold("with holds", &combinations(&with_holds(), 3, Faults::None));
+fn three_calls_end_although_they_earmark_their_names() {
+    hold("with earmarks", &combinations(&with_earmarks(), 3, Faults::None));
 }
 
 #[test]
@@ -195,14 +195,14 @@ fn every_rule_about_errands_is_needed() {
 }
 
 #[test]
-fn every_rule_about_holds_is_needed() {
+fn every_rule_about_earmarks_is_needed() {
     let exchange = |one, other, found, moved| Program {
-        holds: true,
+        earmarks: true,
         ..hinted(Exchange(one, other), Some(found), Some(moved))
     };
     let (there, aside) = (exchange(b(P), b(Q), H, F), exchange(b(P), a(R), S, F));
-    breaks(HoldRefusesAnyRank, without_faults([there, aside]), NO_DEADLOCK);
-    breaks(VoteWaitsForHold, without_faults([Rename(b(Q), b(P)).into(), there]), NO_DEADLOCK);
+    breaks(EarmarkRefusesAnyRank, without_faults([there, aside]), NO_DEADLOCK);
+    breaks(VoteWaitsForEarmark, without_faults([Rename(b(Q), b(P)).into(), there]), NO_DEADLOCK);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use sixfold_protocol::SET_SIZE;
 
 use crate::harness::{Farm, ROOT, SECOND, new};
 use crate::plan::Plan;
+use crate::world::Flaw;
 
 #[test]
 fn a_move_into_a_deep_tree_ends_and_is_refused_beyond_the_limit() {
@@ -46,17 +47,20 @@ fn a_move_into_a_deep_tree_commits_over_a_slow_network() {
 /// Another client keeps raising the decider's abort watermark, several times in each round trip.
 #[test]
 fn a_call_whose_every_attempt_is_aborted_ends_at_its_deadline() {
-    let mut farm = Farm::slower_with(0, |plan| Plan { network_micros: 20_000, ..plan });
+    let mut farm = Farm::slower_with(0, |plan| Plan { network_micros: 100, ..plan });
     let [mount, rival] = [(); 2].map(|()| farm.idle_mount());
     let target = farm.create(mount, ROOT, "target", new(Kind::Directory));
     farm.create(mount, ROOT, "moved", new(Kind::Directory));
-    let _aborts = [(); 4].map(|()| {
-        farm.pass(SECOND / 50);
-        farm.start(rival, async move |client| {
-            let decider = Decider { inode: target, role: Role::Directory, seen: u64::MAX };
-            let question = HasVoted { tx: client.new_id(), slot: 0, decider, asker: ROOT };
-            while client.apply(target, Decide(question)).await.is_ok() {}
-        })
+    for node in (0..SET_SIZE).chain([mount, rival]) {
+        farm.world.network.set_flaw(node, Some(Flaw::Delay(SECOND / 50)));
+    }
+    // They wait for no answer, or they would come in bunches, and an attempt could slip through between two of those.
+    let _aborts = farm.repeat(rival, SECOND / 100, move |client| async move {
+        let decider = Decider { inode: target, role: Role::Directory, seen: u64::MAX };
+        let (question, asker) =
+            (HasVoted { tx: client.new_id(), slot: 0, decider, asker: ROOT }, client.clone());
+        client.spawn(async move { _ = asker.apply(target, Decide(question)).await });
+        Ok(())
     });
     farm.pass(SECOND);
     let rename = farm.start(mount, async move |client| {

@@ -1,5 +1,7 @@
 //! What programs are told of a volume's room, and what they can do once it has none.
 
+use std::sync::mpsc::Receiver;
+
 use bytes::Bytes;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::ops::{Allocate, SetAttrs};
@@ -75,8 +77,8 @@ pub(crate) fn fill(farm: &mut Farm, mount: NodeId) -> InodeId {
     file
 }
 
-fn deleting_makes_room(mut farm: Farm, mount: NodeId, names: usize) {
-    for name in (0..names).map(long_name).chain(["large".into()]) {
+fn deleting_makes_room(mut farm: Farm, mount: NodeId, names: usize, others: &[&'static str]) {
+    for name in (0..names).map(long_name).chain(others.iter().copied().map(Bytes::from)) {
         farm.answer(mount, async move |client| client.unlink(ROOT, name).await).unwrap();
     }
     farm.pass(10 * SECOND);
@@ -103,7 +105,7 @@ fn on_a_full_volume_links_and_locks_run_out_of_room_and_deleting_works() {
         [rename("large", "other"), rename("other", "large")].map(|it| farm.answer(mount, it)),
         [Ok(()), Ok(())]
     );
-    deleting_makes_room(farm, mount, names);
+    deleting_makes_room(farm, mount, names, &["large"]);
 }
 
 #[test]
@@ -114,7 +116,7 @@ fn the_directories_of_a_full_set_take_some_new_files_and_can_always_be_emptied()
     assert!(names > 10, "the second set has taken only {names} files");
     // Otherwise the next file would rightly go to the second set.
     leave_room(&mut farm, 1, 1 << 20);
-    deleting_makes_room(farm, mount, names);
+    deleting_makes_room(farm, mount, names, &["large"]);
 }
 
 #[test]
@@ -431,16 +433,16 @@ fn make_room_while_another_set_is_down(truncates: bool) {
     assert_eq!(farm.answer(mount, append), Ok(()), "the deletion has made no room");
 }
 
-/// Four streams write twice what the flash holds, faster than the one drive takes it.
+/// Twelve streams write three times what the flash holds, faster than the one drive takes it.
 #[test]
 fn streams_that_outlast_the_flash_wait_for_the_drives_and_small_writes_do_not() {
     const CALL: usize = 128 << 10;
     const CALLS: usize = 256;
     let mut farm = Farm::slower_with(0, |plan| Plan { drives: 1, ..plan });
     let [streamer, appender] = [(); 2].map(|()| farm.idle_mount());
-    let [log, files @ ..] =
-        ["log", "a", "b", "c", "d"].map(|it| farm.create(streamer, ROOT, it, new(Kind::File)));
-    (0..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(16 << 20));
+    let [log, files @ ..] = ["log", "a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"]
+        .map(|it| farm.create(streamer, ROOT, it, new(Kind::File)));
+    (0..SET_SIZE).for_each(|server| farm.world.drive(server).leave_only(32 << 20));
     let appends = farm.keep_appending(appender, SECOND / 100, log);
     let streams = files.map(|file| {
         farm.start(streamer, async move |client| {
@@ -450,12 +452,63 @@ fn streams_that_outlast_the_flash_wait_for_the_drives_and_small_writes_do_not() 
             Result::Ok(())
         })
     });
-    streams.into_iter().for_each(|stream| assert_eq!(farm.wait(stream, 60 * SECOND), Some(Ok(()))));
+    let (began, mut least_room) = (farm.world.now(), u64::MAX);
+    for stream in streams {
+        while stream.try_recv().map(|outcome| assert_eq!(outcome, Ok(()))).is_err() {
+            assert!(farm.world.now() - began < 60 * SECOND, "the streams are stuck");
+            farm.pass(SECOND / 1000);
+            least_room = least_room.min(farm.world.server(0).health().flash_free_bytes);
+        }
+    }
+    assert!(least_room > 0, "the streams have left small writes no room");
     let slowest = slowest([&appends]);
     assert!(slowest < SECOND / 10, "a small write has taken {slowest:?}");
     for (file, call) in files.into_iter().flat_map(|file| [(file, 0), (file, CALLS - 1)]) {
         let read =
             farm.answer(appender, async move |client| client.read(file, (call * CALL) as u64, CALL).await);
         assert!(read.unwrap() == vec![call as u8; CALL]);
+    }
+}
+
+/// Begins so many writes of `bytes` on a set that is nearly full of the file `old`. Leaders go by a server's last word, so all
+/// are sent, although only a few fit.
+fn with_burst(case: u64, count: usize, bytes: usize) -> (Farm, NodeId, Vec<Receiver<Result<u64>>>) {
+    let mut farm = Farm::slower(case);
+    let locking = [Locking::Home, Locking::Eager][case as usize % 2];
+    let mounts = [(); 4].map(|()| farm.world.add_node(None, locking));
+    let make = |it| async move |client: Client| client.create(ROOT, long_name(it), new(Kind::File)).await;
+    let files = Vec::from_iter((0..count).map(|it| farm.call(mounts[it % 4], make(it)).0.0));
+    let append = |file, bytes| async move |client: Client| client.append(file, vec![7; bytes].into()).await;
+    // A disk must have 8 MiB to keep the whole reserve of 1 MiB.
+    let old = farm.create(mounts[0], ROOT, "old", new(Kind::File));
+    (0..32).for_each(|_| _ = farm.call(mounts[0], append(old, 1 << 20)));
+    farm.pass(5 * SECOND);
+    leave_room(&mut farm, 0, 1200 << 10);
+    let calls = files.iter().enumerate().map(|(it, file)| farm.start(mounts[it % 4], append(*file, bytes)));
+    let calls = calls.collect();
+    (farm, mounts[0], calls)
+}
+
+#[test]
+fn a_burst_that_is_larger_than_the_reserve_leaves_room_for_a_deletion_which_ends_it() {
+    on_cases(6, |case| {
+        let (count, bytes) = [(32, 256 << 10), (128, 64 << 10), (400, 12 << 10)][case as usize / 2];
+        let (mut farm, mount, calls) = with_burst(case, count, bytes);
+        farm.pass(20 * SECOND);
+        farm.attempt(mount, async |client| client.unlink(ROOT, "old".into()).await)?;
+        for call in calls {
+            assert!(farm.wait(call, 20 * SECOND).is_some(), "case {case}: a write hangs");
+        }
+        deleting_makes_room(farm, mount, count, &[]);
+        Ok(())
+    });
+}
+
+#[test]
+#[ignore = "known issue: burst-waits-on-a-small-disk"]
+fn a_burst_that_is_larger_than_the_reserve_ends_by_itself() {
+    let (mut farm, _, calls) = with_burst(0, 32, 256 << 10);
+    for call in calls {
+        assert!(matches!(farm.wait(call, 60 * SECOND), Some(Ok(_) | Err(FULL))), "a write waits for room");
     }
 }

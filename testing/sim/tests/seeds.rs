@@ -175,3 +175,11 @@ fn a_seed_replays_exactly() {
     assert_eq!(first, std::thread::spawn(reports).join().unwrap());
     assert_ne!(first[0].fingerprint, first[1].fingerprint);
 }
+
+#[test]
+#[ignore = "known issue: name-waits-after-an-outage"]
+fn no_change_of_names_waits_a_whole_second_for_a_dead_mounts_intent() {
+    for seed in [693017, 693220] {
+        assert_eq!(simulate(seed, Runs::Crowds, Detail::Silent).verdict, Ok(()), "seed {seed}");
+    }
+}

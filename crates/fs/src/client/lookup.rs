@@ -3,6 +3,7 @@
 use std::future::ready;
 
 use sixfold_protocol::InodeId;
+use sixfold_protocol::reference::Flags;
 
 use crate::inode::{Attrs, Kind};
 use crate::item::{DirEntry, NAME_BYTES_MAX, Name};
@@ -55,21 +56,23 @@ impl Client {
         let detail = move |entry: DirEntry| {
             ready(if permissions_suffice(entry.inode) { Detail::Permissions } else { Detail::Attrs })
         };
-        self.lookup_asking(dir, name, detail, move || ready(will_read())).await
+        self.lookup_asking(dir, name, None, detail, move || ready(will_read())).await
     }
 
-    /// The same, for a caller that must wait to learn which `detail` it needs, and whether it will read.
+    /// The same, for a caller that must wait to learn which `detail` it needs, and whether it will read. If it has just
+    /// found the name's entry, for this same call, that is `known`, and the directory is not asked again.
     pub async fn lookup_asking<D: Future<Output = Detail>, R: Future<Output = bool>>(
         &self,
         dir: InodeId,
         name: Name,
+        known: Option<DirEntry>,
         detail: impl Fn(DirEntry) -> D,
         will_read: impl Fn() -> R,
     ) -> Result<Found> {
         let lookup = Lookup { with_attrs: true, ..plain_lookup(&name)? };
-        let entry = match self.apply_at_once(dir, lookup.clone()) {
+        let entry = match self.apply_at_once(dir, lookup.clone()).or(known.map(|entry| Ok(Some(entry)))) {
             Some(entry) => entry,
-            None => self.apply(dir, Lookup { with_contents: will_read().await, ..lookup }).await,
+            None => self.apply(dir, Lookup { with_contents: will_read().await, ..lookup.clone() }).await,
         };
         let entry = entry.map_err(Error::not_found_if_gone)?;
         self.coordinator().hints.note(dir, &name, entry, self.now());
@@ -89,6 +92,10 @@ impl Client {
             let attrs = if let Some(attrs) = at_hand {
                 attrs
             } else if kind == Kind::File && !self.is_cached(inode) && will_read().await {
+                // A name that is not leased has just been changed, and then its file is seldom leased either.
+                if self.apply_at_once(dir, lookup.clone()).is_none() {
+                    self.expect_reference(inode, Flags::ATTRIBUTES | Flags::SIZE);
+                }
                 self.apply(inode, StatToRead).await
             } else if detail == Detail::Permissions {
                 self.permissions(inode).await

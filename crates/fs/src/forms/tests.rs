@@ -12,7 +12,7 @@ use crate::inode::{
 };
 use crate::item::DirEntry;
 use crate::ops::{
-    Birth, HoldName, Link, Listed, Move, Output, PauseNames, Queued, Repoint, SetName, Touch, Unlink,
+    Birth, Earmark, Link, Listed, Move, Output, PauseNames, Queued, Repoint, SetName, Touch, Unlink,
 };
 use crate::pointer::{PackedSum, Pointer, Stamp};
 use crate::{Conflict, Error};
@@ -65,7 +65,7 @@ fn intents() -> Vec<Intent> {
         Move(INODE).into(),
         PauseNames.into(),
         Queued { name: "queued".into(), to: Some(ENTRY) }.into(),
-        HoldName("held".into()).into(),
+        Earmark("held".into()).into(),
     ];
     let deciders =
         [Role::Directory, Role::NewInode, Role::Victim].map(|role| Decider { inode: INODE, role, seen: 6 });

@@ -22,8 +22,8 @@ use crate::pointer::{Pointer, Stamp};
 use crate::{Conflict, Error, validate};
 
 const LINKS_MAX: u32 = 65_000;
-/// Well below the limit on intents, because a vote that meets that limit must have others than holds to wait for.
-const HOLDS_MAX: usize = 256;
+/// Well below the limit on intents, because a vote that meets that limit must have others than earmarks to wait for.
+const EARMARKS_MAX: usize = 256;
 
 /// All that there is to say about one kind of edit.
 pub(crate) trait Rules {
@@ -85,7 +85,7 @@ macro_rules! edits {
     };
 }
 
-edits! { SetName, Birth, Link, Unlink, Move, PauseNames, Queued, HoldName, Touch, Repoint, }
+edits! { SetName, Birth, Link, Unlink, Move, PauseNames, Queued, Earmark, Touch, Repoint, }
 
 impl Edit {
     pub(crate) fn changes_stat(&self) -> bool {
@@ -135,9 +135,9 @@ impl Edit {
         if let Self::SetName(edit) = self { Some(&edit.name) } else { None }
     }
 
-    /// The name that the edit is a hold on, if it is one.
-    pub(crate) fn held_name(&self) -> Option<&Name> {
-        if let Self::HoldName(hold) = self { Some(&hold.0) } else { None }
+    /// The name that the edit is an earmark on, if it is one.
+    pub(crate) fn earmarked_name(&self) -> Option<&Name> {
+        if let Self::Earmark(earmark) = self { Some(&earmark.0) } else { None }
     }
 }
 
@@ -540,7 +540,7 @@ pub struct Queued {
 
 /// Changes nothing, but has the votes of lower ranks on a name refused, so that a call can rely on its lookup (rule 12).
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct HoldName(pub Name);
+pub struct Earmark(pub Name);
 
 impl Rules for PauseNames {
     fn waits_for(&self, _: &Edit, _: InodeId) -> bool {
@@ -587,7 +587,7 @@ impl Rules for Queued {
     fn make(&self, _: &mut View) {}
 }
 
-impl Rules for HoldName {
+impl Rules for Earmark {
     fn validate(&self) -> Checked {
         validate::name(&self.0)
     }
@@ -607,8 +607,8 @@ impl Rules for HoldName {
 
     fn check(&self, inode: &mut View) -> Step<()> {
         inode.directory()?;
-        let holds = inode.state().edits().filter_map(Edit::held_name).count();
-        if holds < HOLDS_MAX { Ok(()) } else { refuse(Conflict::Busy) }
+        let earmarks = inode.state().edits().filter_map(Edit::earmarked_name).count();
+        if earmarks < EARMARKS_MAX { Ok(()) } else { refuse(Conflict::Busy) }
     }
 
     fn make(&self, _: &mut View) {}

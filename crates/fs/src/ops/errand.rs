@@ -69,7 +69,8 @@ impl Operation for RunErrand {
     }
 }
 
-/// Like a [`Lookup`] that waits for no intent, and passes no change in flight. The first place in a line takes its victim from this, and must not wait (rule 9).
+/// Like a [`Lookup`] that waits for no intent, and passes no change in flight. The first place in a line takes its victim
+/// from this, and must not wait for another transaction (rule 9).
 ///
 /// It refuses a caller that may not remove the file, as an unlink would.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]

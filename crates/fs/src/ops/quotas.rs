@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{COPY_BYTES, Growth, Properties};
+use sixfold_log::{Growth, Properties};
 use sixfold_protocol::id::ProjectId;
 use sixfold_protocol::project::PROJECTS_MAX;
 use sixfold_protocol::read_lease::Part;
@@ -51,6 +51,36 @@ pub enum Stage {
     Counted,
     /// They are being given its parent, and its limits count no more.
     Ending,
+}
+
+/// What an administrator asks about a directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Order {
+    /// Changes nothing. It is about the nearest quota around the directory.
+    Show,
+    /// Sets the limits that are given, and gives the directory a quota if it has none.
+    Limit { bytes: Option<u64>, files: Option<u64> },
+    /// Has the servers go through the tree again.
+    Recount,
+    /// Takes the quota away.
+    Remove,
+    /// Changes nothing. It is about the quota with the next id, wherever that is.
+    Next(ProjectId),
+}
+
+/// A quota and its use.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Report {
+    /// Its id.
+    pub id: ProjectId,
+    /// Its top and its limits.
+    pub project: Project,
+    /// The data in the tree, in whole stripes.
+    pub bytes: u64,
+    /// The inodes in the tree, with its top.
+    pub files: u64,
+    /// Where the top is in the volume, if any path leads there.
+    pub path: Option<String>,
 }
 
 impl Quotas {
@@ -144,12 +174,7 @@ pub enum EditQuotas {
 
 impl Operation for EditQuotas {
     type Output = Bytes;
-    const PROPERTIES: Properties = Properties {
-        prefers_home: true,
-        waits_for_room: true,
-        reply_bytes: COPY_BYTES,
-        ..Properties::IDEMPOTENT_WRITE
-    };
+    const PROPERTIES: Properties = super::EditCatalog::PROPERTIES;
 
     fn validate(&self, _: Sender) -> Checked {
         Ok(())

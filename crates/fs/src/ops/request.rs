@@ -81,6 +81,9 @@ pub struct Request {
     /// When another client's page lease or truncation first held the operation up.
     #[serde(skip)]
     held_up_at: Option<Instant>,
+    /// The last intent that was in its way, and since when. The state forgets that whenever another leader has written.
+    #[serde(skip)]
+    blocked: Option<(OpId, Instant)>,
 }
 
 sixfold_format::forms! {
@@ -91,7 +94,7 @@ sixfold_format::forms! {
         6 debts: sixfold_format::Sparse<sixfold_format::Set<(wire::forms::SetId, wire::forms::OpId)>>,
         7 author: Option<wire::forms::ClientId>, 9 project: Option<wire::forms::ProjectId>, 21 pass: Option<forms::Pass>, 170 wants_receipt: sixfold_format::Sparse<bool>,
         171 is_early: sixfold_format::Sparse<bool>;
-        without answer, is_guarded, earlier, extra_waits, held_up_at
+        without answer, is_guarded, earlier, extra_waits, held_up_at, blocked
     }
 }
 sixfold_protocol::encoded!(Request => RequestForm);
@@ -118,6 +121,7 @@ impl Request {
             earlier: None,
             extra_waits: 0,
             held_up_at: None,
+            blocked: None,
         }
     }
 
@@ -150,6 +154,7 @@ impl Request {
             earlier: _,
             extra_waits: _,
             held_up_at: _,
+            blocked: _,
         } = self;
         if op.properties().is_write
             && !(op.is_open_to_readers() && dependencies.is_empty() && debts.is_empty())
@@ -252,9 +257,14 @@ impl Request {
     }
 
     /// Whether to go on waiting for an intent. If not, the caller is told of it, and clears it away.
-    fn is_worth_waiting(&self, object: &mut Object<InodeState>, intent: &Intent) -> bool {
+    fn is_worth_waiting(&mut self, object: &mut Object<InodeState>, intent: &Intent) -> bool {
         let now = object.now();
-        let since = object.with_notes(|state| state.note_in_the_way(intent.tx, now));
+        let noted = object.with_notes(|state| state.note_in_the_way(intent.tx, now));
+        let earlier = self.blocked.filter(|(tx, _)| {
+            unless_planted!(*tx == intent.tx, "transaction-01-wait-anew-in-each-lock-term", false)
+        });
+        let since = earlier.map_or(noted, |(_, since)| since.min(noted));
+        self.blocked = Some((intent.tx, since));
         let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).chain([object.id().set()]);
         let may_wait = !self.may_pass_intents() || sets().all(|set| object.is_writable(set));
         let is_lost = intent.host.is_some_and(|(server, boot)| object.has_lost(server, boot));

@@ -8,21 +8,7 @@ use sixfold_protocol::read_lease::Part;
 use super::{Edit, Op, Operation, Step, View};
 use crate::Error;
 use crate::identity::Privileges;
-use crate::inode::{Attrs, InodeState, Kind, Life};
-
-/// How much of an inode can no longer change. It only ever rises.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-pub enum Seal {
-    /// Anything can.
-    #[default]
-    None,
-    /// Only its own names can, and with them its link count and ctime.
-    Top,
-    /// Nothing can, since its only name is in a sealed directory.
-    Fixed,
-    /// It was the top of a tree that is now being removed. No program enters it.
-    Ending,
-}
+use crate::inode::{Attrs, InodeState, Kind, Life, Seal};
 
 /// Raises an inode's seal. No time moves, so programs that go by the ctime see no change.
 ///

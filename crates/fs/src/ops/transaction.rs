@@ -11,7 +11,7 @@ use sixfold_protocol::{ClientId, InodeId, LogError, OpId, TermId, unless_planted
 
 use super::directory::has_entries;
 use super::edit::Edit;
-use super::view::{refuse, wait_for};
+use super::view::{refuse, wait_by_rank, wait_for};
 use super::{Operation, Step, View, pointers};
 use crate::access_list::AccessList;
 use crate::inode::{Attrs, Decider, InodeState, Intent, Life, Role, TxRecord};
@@ -126,7 +126,7 @@ impl Operation for Vote {
         wait_by_rank(inode, self.waits_below, in_the_way)?;
         self.give_way_to_starving_call(inode)?;
         if inode.state().intents.len() >= INTENTS_MAX {
-            wait_by_rank(inode, self.waits_below, |laid| laid.held_name().is_none())?;
+            wait_by_rank(inode, self.waits_below, |laid| laid.earmarked_name().is_none())?;
         }
         self.check(inode, edits)?;
 
@@ -191,9 +191,9 @@ impl Vote {
         let is_in_the_way = |other: &&Intent| {
             unless_planted!(
                 other.rank > self.intent.rank,
-                "transaction-12-give-way-to-a-hold-of-any-rank",
+                "transaction-12-give-way-to-an-earmark-of-any-rank",
                 other.tx.client != self.intent.tx.client
-            ) && other.edits.iter().filter_map(Edit::held_name).any(is_set)
+            ) && other.edits.iter().filter_map(Edit::earmarked_name).any(is_set)
         };
         let older = inode.state().intents.iter().filter(is_in_the_way).min_by_key(|other| other.rank);
         older.map_or(Ok(()), |older| refuse(Conflict::Outranked { inode: inode.id(), tx: older.tx }))
@@ -209,21 +209,6 @@ impl Vote {
             wait_by_rank(inode, waits_below, kind)?;
         }
         Ok(())
-    }
-}
-
-/// Holds an operation up behind the intents that have an edit `in_the_way`, if all have a rank below `waits_below`.
-pub(super) fn wait_by_rank(inode: &View, waits_below: u64, in_the_way: impl Fn(&Edit) -> bool) -> Step<()> {
-    let mut blockers = inode.state().intents.iter().filter(|intent| intent.edits.iter().any(&in_the_way));
-    match blockers.clone().find(|intent| {
-        unless_planted!(
-            intent.rank >= waits_below,
-            "transaction-08-wait-for-any-rank",
-            intent.rank >= waits_below && waits_below <= 1
-        )
-    }) {
-        Some(intent) => refuse(Conflict::Outranked { inode: inode.id(), tx: intent.tx }),
-        None => wait_for(blockers.next()),
     }
 }
 

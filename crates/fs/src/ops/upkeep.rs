@@ -85,12 +85,12 @@ fn with_numbering<T>(inode: &mut View, change: impl FnOnce(&mut Numbering, u64) 
 
 /// Changes nothing, but takes the lock from every other client.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct Hold {
+pub struct Seize {
     /// Go through a recovery too, which keeps or drops whatever a dead leader left prepared.
     pub recover: bool,
 }
 
-impl Operation for Hold {
+impl Operation for Seize {
     type Output = ();
     const PROPERTIES: Properties = Properties { may_forward: false, ..Properties::IDEMPOTENT_WRITE };
 

@@ -144,3 +144,18 @@ impl DerefMut for View<'_, '_> {
         self.object
     }
 }
+
+/// Holds an operation up behind the intents that have an edit `in_the_way`, if all have a rank below `waits_below`.
+pub(super) fn wait_by_rank(inode: &View, waits_below: u64, in_the_way: impl Fn(&Edit) -> bool) -> Step<()> {
+    let mut blockers = inode.state().intents.iter().filter(|intent| intent.edits.iter().any(&in_the_way));
+    match blockers.clone().find(|intent| {
+        unless_planted!(
+            intent.rank >= waits_below,
+            "transaction-08-wait-for-any-rank",
+            intent.rank >= waits_below && waits_below <= 1
+        )
+    }) {
+        Some(intent) => refuse(Conflict::Outranked { inode: inode.id(), tx: intent.tx }),
+        None => wait_for(blockers.next()),
+    }
+}

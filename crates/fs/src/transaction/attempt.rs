@@ -11,13 +11,13 @@ use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
 use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
 
 use super::abandoned::{far_decider, resolve, resolve_after_outage, show};
-use super::lines::{Entry, Turn};
+use super::lines::{Spot, Turn};
 use super::{FarVotes, Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
 use crate::ops::{
-    Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Made, Move, Outcome, RecallLeases, Resolve,
-    ResolveNow, SetName, Touch, Unlink, Vote,
+    Conditions, Decide, Edit, HasIntent, HasVoted, Made, Move, Outcome, RecallLeases, Resolve, ResolveNow,
+    SetName, Touch, Unlink, Vote,
 };
 use crate::pointer::Pointer;
 use crate::{Client, Conflict, Error, Locking, LogError, Result, placement};
@@ -45,8 +45,8 @@ pub(super) struct Attempt<'a> {
     term: Option<TermId>,
     /// An errand's turn, if it may take a place.
     turn: Option<&'a Turn<'a>>,
-    /// Where the errand that began before it is pointing the name.
-    previous: Option<Entry>,
+    /// Its place, until its source has voted.
+    spot: Option<Spot<'a>>,
     /// The inodes that may have an intent.
     laid: BTreeSet<InodeId>,
     /// Besides those, the files that have voted as victims and have turned out to be none (rule 7).
@@ -85,7 +85,7 @@ impl<'a> Attempt<'a> {
             deciders,
             term: None,
             turn,
-            previous: None,
+            spot: None,
             laid,
             spared,
             slow_birth: None,
@@ -96,7 +96,7 @@ impl<'a> Attempt<'a> {
 
     pub(super) async fn run(mut self) -> Result<()> {
         if let Some(turn) = self.turn {
-            self.guess_victim(turn).await;
+            self.take_place(turn).await;
         }
         self.find_parts();
         let outcome = self.collect_votes().await;
@@ -323,10 +323,7 @@ impl<'a> Attempt<'a> {
                 && client.is_writable(dir.set())
         });
         if let Some((new, Role::NewInode)) = second {
-            self.term = match client.is_ours(new) {
-                true => client.term(new),
-                false => client.apply(new, LockTerm).await?,
-            };
+            self.term = client.numbers().lock_term(client, new).await?;
             second = second.filter(|_| self.term.is_some());
         }
         let decider = |(inode, role)| {
@@ -443,6 +440,11 @@ impl<'a> Attempt<'a> {
             request.answer = Some(Box::new(Made { tx: self.tx, unshown: self.unshown() }));
             return client.send(inode, request).await.map(drop);
         }
+        // A home knows a busy source, but not its drafts. It would spend a round trip on asking how far each one's log has come.
+        let knows_source = || self.transaction.source.iter().any(|(dir, _)| client.seen(*dir).is_some());
+        if client.errand().is_some() && knows_source() {
+            client.presume_young(inode);
+        }
         self.interpret(inode, client.apply_under_file_locks(inode, vote).await)
     }
 
@@ -450,7 +452,7 @@ impl<'a> Attempt<'a> {
         let (is_directory, edits) = (inode == self.directory(), self.parts[&inode].clone());
         let is_new = matches!(edits[..], [Edit::Birth(_)]);
         let others = self.laid.iter().copied().filter(|other| is_directory && *other != inode);
-        // Even a link has its call's rank at the directory, where it leaves no intent and must pass its own hold.
+        // Even a link has its call's rank at the directory, where it leaves no intent and must pass its own earmark.
         let rank = if is_directory { self.lessons.rank } else { self.rank };
         Vote {
             intent: Intent { rank, ..self.intent(edits) },

@@ -8,7 +8,18 @@ use crate::inode::Kind;
 use crate::item::{DirEntry, Name};
 use crate::ops::{Birth, Heritage, Link};
 use crate::pointer::Pointer;
-use crate::{Client, Error, Rename, Result};
+use crate::{Client, Error, Result};
+
+/// What a rename does if the new name is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Rename {
+    /// Replaces it. Nobody ever finds the name missing.
+    Replace,
+    /// Fails.
+    NoReplace,
+    /// Swaps the two. It must be taken.
+    Exchange,
+}
 
 /// What is to become of a name, the **target.**
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]

@@ -10,14 +10,14 @@ use futures::lock::Mutex;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::Forward;
 use sixfold_protocol::read_lease::Part;
-use sixfold_protocol::{ClientId, InodeId, Instant, LogError, OpId};
+use sixfold_protocol::{ClientId, InodeId, Instant, LogError, OpId, unless_planted};
 
 use super::abandoned::show;
 use super::{Change, Lessons, Place, Stamina, attempt_until_done};
 use crate::identity::Permissions;
 use crate::inode::InodeState;
 use crate::item::{DirEntry, entry_key};
-use crate::ops::{Hold, LOCKED_MAX, Made, Op, Output, Peek, Request, RunErrand, StatAccess};
+use crate::ops::{LOCKED_MAX, Made, Op, Output, Peek, Request, RunErrand, Seize, StatAccess};
 use crate::permission::Check;
 use crate::{Client, Conflict, Error, Locking, Result, Rights};
 
@@ -78,13 +78,13 @@ pub(super) async fn send(client: &Client, dir: InodeId, names: &[Place], mut ord
         Err(Error::Gone(gone)) if gone == dir => return Err(Error::NotFound),
         answer => answer?,
     };
-    born.into_iter().for_each(|inode| client.note_born(inode));
+    born.into_iter().for_each(|inode| client.presume_young(inode));
     if let Some(made) = born.filter(|inode| inode.is_directory()) {
         // Its creator is about to fill it.
         let creator = client.clone();
-        client.spawn(async move { _ = creator.apply(made, Hold { recover: false }).await });
+        client.spawn(async move { _ = creator.apply(made, Seize { recover: false }).await });
     }
-    if unshown.is_empty() {
+    if unless_planted!(unshown.is_empty(), "transaction-18-return-a-cached-reply-at-once", true) {
         return Ok(());
     }
     let debts = client.receipts_after(dir.set(), before).into_iter().map(|it| (dir.set(), it)).collect();

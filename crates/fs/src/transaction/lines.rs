@@ -28,11 +28,6 @@ struct Line {
     /// The room that the running attempts take.
     taken: u32,
     waiting: VecDeque<(u32, oneshot::Sender<()>)>,
-    /// Where the attempt that has begun last is pointing the name.
-    newest: Option<Entry>,
-    /// The same of the last to take a place, and whether that has followed another than it began after.
-    last_placed: Option<Entry>,
-    is_shuffled: bool,
     places: BTreeMap<u64, Standing>,
     /// Numbers the places, and their requests to the directory.
     count: u64,
@@ -42,6 +37,8 @@ struct Standing {
     /// What the name will lead to before this attempt. Only the first place may not know.
     forecast: Option<Entry>,
     to: Entry,
+    /// Its source has voted.
+    is_ready: bool,
     /// The number of its request to the directory, while that is unanswered.
     request: Option<u64>,
     waker: Option<Waker>,
@@ -85,9 +82,6 @@ impl Lines {
         let lines = &mut *self.0.lock();
         let line = lines.entry(key.clone()).or_default();
         let result = change(line);
-        if line.taken == 0 {
-            (line.newest, line.last_placed, line.is_shuffled) = (None, None, false);
-        }
         while let Some((size, admit)) = line.waiting.pop_front_if(|(size, _)| line.taken + *size <= ROOM) {
             line.taken += admit.send(()).map_or(0, |()| size);
         }
@@ -136,23 +130,13 @@ impl Turn<'_> {
         self.name.size < ROOM
     }
 
-    /// Notes an attempt that is beginning to point the name `to` an entry, and gives the same of the one that began before it.
-    pub(super) fn announce(&self, to: Entry) -> Option<Entry> {
-        self.name.with(|line| line.newest.replace(to))
-    }
-
-    /// Whether attempts are taking their places in another order than they began.
-    pub(super) fn is_shuffled(&self) -> bool {
-        self.name.with(|line| line.is_shuffled)
-    }
-
-    /// Takes the last place, for an attempt that was told of the `previous` one.
-    pub(super) fn join(&self, previous: Option<Entry>, to: Entry) -> Spot<'_> {
+    /// Takes the last place, for an attempt that is to point the name `to` an entry.
+    pub(super) fn join(&self, to: Entry) -> Spot<'_> {
         let number = self.name.with(|line| {
             line.count += 1;
             let forecast = line.places.last_key_value().map(|(_, last)| last.to);
-            line.is_shuffled = line.last_placed.replace(to) != previous;
-            line.places.insert(line.count, Standing { forecast, to, request: None, waker: None });
+            line.places
+                .insert(line.count, Standing { forecast, to, is_ready: false, request: None, waker: None });
             line.count
         });
         Spot { room: &self.name, number, has_committed: false }
@@ -162,6 +146,21 @@ impl Turn<'_> {
 impl Spot<'_> {
     pub(super) fn is_first(&self) -> bool {
         self.room.with(|line| line.ahead_of(self.number).is_none())
+    }
+
+    /// Notes that the source has voted, and returns whether the attempt still has this place.
+    pub(super) fn note_ready(&self) -> bool {
+        self.room.with(|line| line.places.get_mut(&self.number).map(|own| own.is_ready = true)).is_some()
+    }
+
+    /// Passes over the places ahead whose sources have not voted.
+    pub(super) fn pass_unready(&self) {
+        self.room.with(|line| {
+            let unready = line.places.range(..self.number).filter(|(_, ahead)| !ahead.is_ready);
+            Vec::from_iter(unready.map(|(number, _)| *number))
+                .into_iter()
+                .for_each(|it| line.leave(it, false));
+        })
     }
 
     /// The victim, if the line knows it.
@@ -216,5 +215,76 @@ impl Spot<'_> {
 impl Drop for Spot<'_> {
     fn drop(&mut self) {
         self.room.with(|line| line.leave(self.number, self.has_committed));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::inode::Kind;
+
+    fn file(number: usize) -> Entry {
+        Some(DirEntry::new(InodeId(number as u64), Kind::File))
+    }
+
+    fn turn(lines: &Lines) -> Turn<'_> {
+        lines.await_turn(&(InodeId::ROOT, "name".into()), true).now_or_never().expect("there is room")
+    }
+
+    /// The name leads to file 0, and the places bring the files from 1 on. All have asked the directory.
+    fn line_up<'a>(turn: &'a Turn<'a>) -> [Spot<'a>; 3] {
+        let spots = [1, 2, 3].map(|number| turn.join(file(number)));
+        spots[0].note_found(file(0));
+        spots.iter().zip(0..).for_each(|(spot, victim)| assert_eq!(ask(spot, victim), Some(true)));
+        spots
+    }
+
+    /// Gives nothing if the place must wait.
+    fn ask(spot: &Spot, victim: usize) -> Option<bool> {
+        spot.await_asking(file(victim)).now_or_never().map(|may| may.expect("it has its place"))
+    }
+
+    #[test]
+    fn only_the_place_behind_a_failure_gets_another_victim() {
+        let lines = Lines::default();
+        let turn = turn(&lines);
+        let [first, second, third] = line_up(&turn);
+        drop(first);
+        assert_eq!([second.note_outdated(file(1)), third.note_outdated(file(2))], [Some(false); 2]);
+        assert_eq!([ask(&third, 2), ask(&second, 1)], [None, Some(false)]);
+        assert_eq!([ask(&second, 0), ask(&third, 2)], [Some(true); 2]);
+    }
+
+    #[test]
+    fn only_the_first_place_loses_to_another_driver() {
+        let lines = Lines::default();
+        let turn = turn(&lines);
+        let spots = line_up(&turn);
+        assert_eq!([0, 1, 2].map(|it| spots[it].note_outdated(file(it))), [true, false, false].map(Some));
+        assert_eq!(spots.each_ref().map(Spot::forecast), [None, Some(file(1)), Some(file(2))]);
+    }
+
+    #[test]
+    fn a_place_whose_vote_waits_at_the_directory_is_passed_over() {
+        let lines = Lines::default();
+        let turn = turn(&lines);
+        let [first, second, _third] = line_up(&turn);
+        assert_eq!(second.note_outdated(file(1)), Some(false));
+        assert_eq!((ask(&second, 0), first.note_outdated(file(0))), (Some(true), None));
+    }
+
+    #[test]
+    fn places_that_are_not_ready_are_passed_and_leave_their_victim() {
+        let lines = Lines::default();
+        let turn = turn(&lines);
+        let [first, second, third, fourth] = [1, 2, 3, 4].map(|number| turn.join(file(number)));
+        first.note_found(file(0));
+        assert!(second.note_ready() && third.note_ready());
+        assert_eq!([ask(&second, 1), ask(&third, 2)], [None; 2]);
+        third.pass_unready();
+        assert_eq!([first.note_ready(), fourth.note_ready()], [false, true]);
+        assert_eq!([ask(&second, 1), ask(&second, 0), ask(&third, 2)], [false, true, true].map(Some));
     }
 }

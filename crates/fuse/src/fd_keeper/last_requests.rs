@@ -1,7 +1,7 @@
 //! Answers two kinds of request for a mount that has died. Every other is left to the abort.
 //!
 //! - The kernel drops a page with stores only once its write-back is answered. None can be saved any more, so each fails.
-//! - The kernel opens a file for each read at the fence, and gives that read `EPERM` if it cannot. After one `ENOSYS` it opens
+//! - The kernel opens a file for each read at the turnstile, and gives that read `EPERM` if it cannot. After one `ENOSYS` it opens
 //!   files without asking. So a plain read can still be let through, to the error that a dead mount gives every call.
 
 use std::io;
@@ -22,7 +22,7 @@ const REQUEST_BYTES_MAX: usize = 17 << 20;
 
 pub(super) fn answer(watch: &Watch) {
     let mut request = vec![0; REQUEST_BYTES_MAX];
-    // The mount may have taken an open with it, behind which the whole fence would wait.
+    // The mount may have taken an open with it, behind which the whole turnstile would wait.
     send(RESEND, 0);
     loop {
         match rustix::io::read(io::stdout(), &mut request[..]) {

@@ -66,7 +66,7 @@ pub fn keep_device() {
         run_first();
         loop {
             watch.marks.shut();
-            watch.fence_alarm.wait();
+            watch.turnstile_alarm.wait();
         }
     });
     for (alarm, is_shared) in [(&watch.shared_alarm, true), (&watch.exclusive_alarm, false)] {
@@ -80,7 +80,7 @@ pub fn keep_device() {
 
     // SAFETY: both pointers are valid.
     unsafe { libc::sigwait(&signals(&[libc::SIGUSR1]), &mut 0) };
-    watch.fence_alarm.set(Instant(0));
+    watch.turnstile_alarm.set(Instant(0));
     watch.marks.shut();
     for is_shared in [true, false] {
         _ = thread::Builder::new().spawn(move || sweeper.drop_pages(is_shared, None));

@@ -33,7 +33,7 @@ pub(super) fn private_proc() -> Option<File> {
 
 impl Mappers {
     pub(super) fn of(runs: &[Bequest], watch: &Watch, proc: Option<&'static File>) -> Option<Self> {
-        let (major, minor) = watch.fenced_device(proc)?;
+        let (major, minor) = watch.marked_device(proc)?;
         let numbers = HashSet::from_iter(runs.iter().flat_map(|it| [it.node.0, it.inode.0]));
         (!runs.is_empty()).then_some(Self {
             proc: proc?,

@@ -1,4 +1,4 @@
-//! Puts each read that waits at the fence to the mount, as an `ioctl` on its file, and opens the fence when it may.
+//! Puts each read that waits at the turnstile to the mount, as an `ioctl` on its file, and opens the turnstile when it may.
 
 use std::fs::File;
 use std::io;
@@ -57,7 +57,7 @@ pub(super) fn serve(watch: &'static Watch, proc: Option<&'static File>) -> ! {
 }
 
 fn ask(
-    Watch { marks, fence_alarm, .. }: &Watch,
+    Watch { marks, turnstile_alarm, .. }: &Watch,
     proc: Option<&File>,
     Reader { thread, mut file }: Reader,
     since: Instant,
@@ -74,7 +74,7 @@ fn ask(
             _ => Err(Errno::IO),
         },
     };
-    if fence_alarm.is_pending() && marks.exempt(file.as_fd()).is_ok() && !fence_alarm.is_pending() {
+    if turnstile_alarm.is_pending() && marks.exempt(file.as_fd()).is_ok() && !turnstile_alarm.is_pending() {
         marks.shut();
     }
     // This closes the file before its reader can go on to unmount it, and keeps its number from the next one.

@@ -112,7 +112,7 @@ impl Spares {
                 _ = send(&self.socket, &[0], SendFlags::DONTWAIT);
             } else if let Some(files) = files {
                 files.remove(&node);
-                // Sweeps, halts and the fence need descriptors too.
+                // Sweeps, halts and the turnstile need descriptors too.
                 let has_room =
                     (files.len() as u64) < getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
                 files.extend(spare.filter(|_| has_room).map(|spare| (node, spare)));

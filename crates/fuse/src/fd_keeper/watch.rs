@@ -1,4 +1,4 @@
-//! What a mount shares with its keeper: the fence's marks, and three alarms that the mount keeps putting off.
+//! What a mount shares with its keeper: the turnstile's marks, and three alarms that the mount keeps putting off.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -12,12 +12,12 @@ use rustix::time::{
 };
 use sixfold_protocol::Instant;
 
+use crate::devices::Device;
 use crate::kernel::Marks;
-use crate::mount_point::Device;
 
 pub(crate) struct Watch {
     pub(crate) marks: Marks,
-    pub(crate) fence_alarm: Alarm,
+    pub(crate) turnstile_alarm: Alarm,
     /// For the pages under each kind of lease.
     pub(crate) shared_alarm: Alarm,
     pub(crate) exclusive_alarm: Alarm,
@@ -36,12 +36,12 @@ impl Watch {
 
     pub(super) fn of_files([marks, alarms @ ..]: [OwnedFd; 4]) -> Self {
         let (is_erected, keeper) = Default::default();
-        let [fence_alarm, shared_alarm, exclusive_alarm] = alarms.map(Alarm);
-        Self { marks: Marks(marks), fence_alarm, shared_alarm, exclusive_alarm, is_erected, keeper }
+        let [turnstile_alarm, shared_alarm, exclusive_alarm] = alarms.map(Alarm);
+        Self { marks: Marks(marks), turnstile_alarm, shared_alarm, exclusive_alarm, is_erected, keeper }
     }
 
     pub(super) fn files(&self) -> [&OwnedFd; 4] {
-        [&self.marks.0, &self.fence_alarm.0, &self.shared_alarm.0, &self.exclusive_alarm.0]
+        [&self.marks.0, &self.turnstile_alarm.0, &self.shared_alarm.0, &self.exclusive_alarm.0]
     }
 
     pub(crate) fn is_keeper(&self, thread: u32) -> bool {
@@ -50,11 +50,11 @@ impl Watch {
     }
 
     pub(super) fn stands(&self, proc: Option<&File>) -> bool {
-        self.fenced_device(proc).is_some()
+        self.marked_device(proc).is_some()
     }
 
-    /// The file system's device, while the fence is known to stand. The kernel removes its mark once nothing uses the file system.
-    pub(super) fn fenced_device(&self, proc: Option<&File>) -> Option<Device> {
+    /// The file system's device, while the turnstile is known to stand. The kernel removes its mark once nothing uses the file system.
+    pub(super) fn marked_device(&self, proc: Option<&File>) -> Option<Device> {
         let marks = read_proc(proc, &format!("self/fdinfo/{}", self.marks.0.as_raw_fd()))?;
         let number =
             u32::from_str_radix(marks.split_once("fanotify sdev:")?.1.split(' ').next()?, 16).ok()?;

@@ -23,7 +23,8 @@ use sixfold_protocol::hash::HashMap;
 use super::Goal;
 use super::waiters::own_thread;
 use crate::block_mount;
-use crate::mount_point::{Device, MountPoint, mount_nowhere};
+use crate::devices::{Device, mount_nowhere};
+use crate::mount_point::MountPoint;
 
 pub(super) struct Door {
     path: PathBuf,

@@ -17,8 +17,9 @@ use super::refresher::Refresher;
 use super::supplier::Supplier;
 use super::waiters::{Waiters, Waker, own_thread};
 use super::{Goal, Kernel, KernelCopy, Lane, notifications};
+use crate::devices::Device;
 use crate::fd_keeper::{Orders, Watch};
-use crate::mount_point::{Device, MountPoint, is_connected};
+use crate::mount_point::{MountPoint, is_connected};
 
 /// What a notification may wait for. Each can be behind a call that waits for its servers, and must not use up the others' threads.
 #[derive(Clone, Copy)]
@@ -166,12 +167,12 @@ impl Kernel for Linux {
         self.door.goal_of(thread)
     }
 
-    fn has_fence(&self) -> bool {
+    fn has_turnstile(&self) -> bool {
         self.watch.is_erected.load(Ordering::Relaxed)
     }
 
-    fn shut_fence_at(&self, time: Instant) {
-        self.watch.fence_alarm.set(time);
+    fn shut_turnstile_at(&self, time: Instant) {
+        self.watch.turnstile_alarm.set(time);
         if time == Instant(0) {
             self.watch.marks.shut();
         }

@@ -1,8 +1,8 @@
-//! The fanotify marks of which the [fence](crate::fence) is made.
+//! The fanotify marks of which the [turnstile](crate::turnstile) is made.
 //!
 //! One mark on the whole file system makes every read of a file wait for an answer. A mark on one of its mounts exempts the
 //! reads through that mount. The kernel removes all of the second kind in one call, which names no path. So shutting the
-//! fence needs no answer from the mount, and no descriptor that would keep the volume from being unmounted.
+//! turnstile needs no answer from the mount, and no descriptor that would keep the volume from being unmounted.
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};

@@ -7,7 +7,7 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 use fuser::INodeNo;
 
-use crate::DEVICE;
+use crate::devices::DEVICE;
 
 /// The kernel's `FUSE_NOTIFY_INVAL_INODE`, `FUSE_NOTIFY_INVAL_ENTRY`, `FUSE_NOTIFY_STORE` and `FUSE_NOTIFY_PRUNE`.
 const INVALIDATE_NODE: u32 = 2;

@@ -5,7 +5,7 @@ use std::io;
 use libc::c_long;
 use rustix::thread::{CapabilitySet, capabilities};
 
-/// For the fence, for a look at any caller's system call, and for a way to any node.
+/// For the turnstile, for a look at any caller's system call, and for a way to any node.
 const NEEDED: [(CapabilitySet, &str); 3] = [
     (CapabilitySet::SYS_ADMIN, "CAP_SYS_ADMIN"),
     (CapabilitySet::SYS_PTRACE, "CAP_SYS_PTRACE"),

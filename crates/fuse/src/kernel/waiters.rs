@@ -6,15 +6,14 @@
 
 use std::cell::Cell;
 use std::io;
-use std::os::fd::RawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
+use rustix::process::{PidfdFlags, getpid, pidfd_open};
 use sixfold_cluster::Connection;
 use sixfold_transport::Pool;
-
-use crate::block_mount::hold_mount_namespace;
 
 /// The first descriptor after standard input, output and error.
 const FIRST: u32 = 3;
@@ -121,4 +120,13 @@ pub(crate) fn give_up_descriptors(kept: &[RawFd]) -> io::Result<()> {
         hold_mount_namespace();
     }
     Ok(())
+}
+
+/// Lasts as long as this thread's table of descriptors.
+pub(crate) fn hold_mount_namespace() {
+    const PIDFD_GET_MNT_NAMESPACE: libc::Ioctl = 0xFF03;
+    if let Ok(process) = pidfd_open(getpid(), PidfdFlags::empty()) {
+        // SAFETY: this takes no argument, and the descriptor that it gives is never closed.
+        unsafe { libc::ioctl(process.as_raw_fd(), PIDFD_GET_MNT_NAMESPACE, 0) };
+    }
 }

@@ -15,7 +15,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use sixfold_fs::{Neighbours, WeakestLock};
 use sixfold_protocol::{InodeId, Instant};
 
-use super::list::{is_locked, lock_range};
+use super::local_locks::{is_locked, lock_range};
 
 pub(crate) const PAGES: &str = "/run/sixfold-fates";
 const SLOTS: usize = 1023;

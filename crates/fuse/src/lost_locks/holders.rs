@@ -13,8 +13,9 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pid
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 
+use crate::devices::{Device, device_of};
 use crate::handles::Opening;
-use crate::mount_point::{Device, control_file, device_of};
+use crate::mount_point::control_file;
 
 /// An `ioctl` that succeeds only on an open file through which a lost lock was taken. `/proc` does not tell.
 pub(crate) const HAS_LOST_LOCK: u32 = libc::_IO(b'6' as u32, 1) as u32;

@@ -13,7 +13,6 @@ use std::ffi::CString;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 
@@ -27,9 +26,11 @@ use sixfold_transport::SystemClock;
 
 use super::Fate;
 use super::holders::{LockedFile, Origin, Sought, has_ended};
-use crate::SOURCE_PREFIX;
+use super::local_locks::{is_locked, lock_range};
+use crate::devices::Device;
 use crate::handles::Opening;
-use crate::mount_point::{Device, MountPoint};
+use crate::mount_point::MountPoint;
+use crate::mount_table::SOURCE_PREFIX;
 use crate::slots::{Slots, read_rows};
 
 /// The directories that all the machine's mounts share. Users cannot fill the first, nor write there.
@@ -320,17 +321,4 @@ impl Predecessor {
     fn rows(&self) -> Vec<[u64; 8]> {
         io::Seek::rewind(&mut &self.file).and_then(|()| read_rows(&self.file)).unwrap_or_default()
     }
-}
-
-/// Whether another open file has any lock on these bytes.
-pub(super) fn is_locked(file: &File, start: i64, length: i64) -> bool {
-    lock_range(file, libc::F_OFD_GETLK, libc::F_WRLCK, start, length).is_ok_and(|it| it != libc::F_UNLCK)
-}
-
-/// Makes an `fcntl` call about a lock, and gives the kind of lock in its answer.
-pub(super) fn lock_range(file: &File, command: i32, kind: i32, start: i64, length: i64) -> io::Result<i32> {
-    let mut lock = libc::flock { l_type: kind as _, l_whence: 0, l_start: start, l_len: length, l_pid: 0 };
-    // SAFETY: the file is open, and `lock` is what these commands read and write.
-    let result = unsafe { libc::fcntl(file.as_raw_fd(), command, &mut lock) };
-    if result == 0 { Ok(lock.l_type.into()) } else { Err(io::Error::last_os_error()) }
 }

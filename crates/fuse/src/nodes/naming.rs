@@ -96,6 +96,7 @@ impl NodeTable {
     /// Chooses the node for a name and counts the lookup. Also says whether that asks the kernel to move the
     /// node from another parent, which must then be [confirmed](Self::note_reached).
     pub(crate) fn enter(&mut self, found: &Found) -> (INodeNo, bool) {
+        self.count_naming(found.place);
         let number = self
             .choose(found)
             .filter(|_| !found.is_private)
@@ -127,6 +128,15 @@ impl NodeTable {
             self.put(number, found.place);
         }
         (number, is_moving)
+    }
+
+    /// How many answers have given a node a name in this directory. The count wraps.
+    pub(crate) fn namings_in(&self, dir: INodeNo) -> u32 {
+        self.get(dir).map_or(0, |dir| dir.namings)
+    }
+
+    fn count_naming(&mut self, place: &Place) {
+        self.get_mut(place.node).into_iter().for_each(|dir| dir.namings = dir.namings.wrapping_add(1));
     }
 
     /// Counts the lookup of a node that the kernel reaches by a [handle](crate::exports), and has yet to find a name for.
@@ -267,6 +277,7 @@ impl NodeTable {
 
     /// Follows a rename on this machine, after which the kernel moves the node that it had found.
     pub(crate) fn note_rename(&mut self, number: INodeNo, to: &Place) {
+        self.count_naming(to);
         let Some(node) = self.get_mut(number) else { return };
         match &mut node.naming {
             Naming::Directory(dir) => {

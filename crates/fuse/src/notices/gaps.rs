@@ -1,7 +1,7 @@
-//! Keeps reads from a file whose size or pages may be old, and lets them pass the [fence](crate::fence) once it has caught up.
+//! Keeps reads from a file whose size or pages may be old, and lets them pass the [turnstile](crate::turnstile) once it has caught up.
 //!
 //! A file **lags** from the moment that the mount may miss one of its notices, or must let others see a size that its kernel
-//! has yet to take. The fence stays shut while any file that is open to read lags.
+//! has yet to take. The turnstile stays shut while any file that is open to read lags.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -14,9 +14,9 @@ use super::NodeCopy;
 use crate::attrs::file_attr;
 use crate::failure::Result;
 use crate::fd_keeper::Question;
-use crate::fence::Shutter;
 use crate::mount::Mount;
 use crate::quirks::Syscall;
+use crate::turnstile::Shutter;
 
 #[derive(Default)]
 pub(super) struct Lag {
@@ -111,8 +111,8 @@ impl Mount {
         Ok(())
     }
 
-    /// Returns when a read that waits at the fence would miss no change that had returned before it began.
-    pub(crate) async fn pass_fence(
+    /// Returns when a read that waits at the turnstile would miss no change that had returned before it began.
+    pub(crate) async fn pass_turnstile(
         self: Arc<Self>,
         inode: InodeId,
         node: INodeNo,
@@ -152,9 +152,9 @@ impl Mount {
         if may_end_early { Err(Errno::EAGAIN.into()) } else { Ok(()) }
     }
 
-    /// The kernel checks the keeper's permissions just before it lets it open the fence. An error here prevents that.
+    /// The kernel checks the keeper's permissions just before it lets it open the turnstile. An error here prevents that.
     pub(crate) fn check_keeper(&self, node: INodeNo) -> Result<()> {
-        if node == INodeNo::ROOT || self.fence.may_be_open(self.client.now()) {
+        if node == INodeNo::ROOT || self.turnstile.may_be_open(self.client.now()) {
             Ok(())
         } else {
             Err(Errno::EAGAIN.into())
@@ -174,7 +174,7 @@ impl NodeCopy {
     fn begin_lag(&mut self, mount: &Mount) {
         if self.lag.shutter.is_none() && self.opens.readers > 0 {
             (self.lag.old_end, self.lag.raised.0) = (self.size.least, self.size.least);
-            self.lag.shutter = Some(mount.fence.shut());
+            self.lag.shutter = Some(mount.turnstile.shut());
         }
     }
 
@@ -202,8 +202,8 @@ impl NodeCopy {
         self.lag.shutter.is_some()
     }
 
-    /// Whether a gap keeps this file's readers at the fence.
-    pub(super) fn is_fenced_by_gap(&self) -> bool {
+    /// Whether a gap keeps this file's readers at the turnstile.
+    pub(super) fn is_stopped_by_gap(&self) -> bool {
         self.lag.is_after_gap && self.lags()
     }
 }

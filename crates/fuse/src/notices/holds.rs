@@ -138,6 +138,6 @@ impl NodeCopy {
     }
 
     fn is_in_gap_with_appenders(&self) -> bool {
-        self.is_fenced_by_gap() && (self.opens.appenders > 0 || self.has_appended)
+        self.is_stopped_by_gap() && (self.opens.appenders > 0 || self.has_appended)
     }
 }

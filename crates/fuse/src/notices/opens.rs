@@ -60,6 +60,13 @@ pub(crate) fn claim_of(flags: OpenFlags) -> Flags {
     }
 }
 
+/// The reference under which an open file is made longer.
+pub(crate) fn flags_to_extend(flags: OpenFlags) -> Flags {
+    let mut wanted = Flags::ATTRIBUTES | Flags::SIZE | claim_of(flags);
+    wanted.set(Flags::GROWTH, flags.acc_mode() == OpenAccMode::O_RDWR);
+    wanted
+}
+
 impl Mount {
     /// Refuses to write a file that any machine is running, and to run one that any is writing.
     /// A file that has never been executable needs no question.
@@ -138,7 +145,7 @@ impl Mount {
         if self.with_copy(node, |copy| copy.reference.is_some()) == Some(true)
             && self.client.is_writable(inode.set())
         {
-            // After a failure, reads wait at the fence.
+            // After a failure, reads wait at the turnstile.
             _ = Box::pin(self.read_for_references(inode, node)).await;
         }
     }

@@ -15,7 +15,7 @@ use futures::future::select;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_fs::item::DirEntry;
-use sixfold_fs::ops::StatToRead;
+use sixfold_fs::ops::{Phase, StatToRead};
 use sixfold_fs::{Detail, Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
@@ -63,7 +63,7 @@ impl Mount {
         }
     }
 
-    fn may_be_a_layer(&self) -> bool {
+    pub(crate) fn may_be_a_layer(&self) -> bool {
         self.may_be_a_layer.load(Ordering::Relaxed)
     }
 
@@ -188,21 +188,30 @@ impl Mount {
         let call = if is_for_seek { None } else { self.call_if_changing(inode, thread).await };
         let _locked =
             call.as_ref().is_some_and(Syscall::is_checked_under_lock).then(|| self.count_locked_call(node));
-        let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);
-        let is_followed = open_mode.is_some() && self.has_each_size(inode, node) == Some(true);
-        let needs_only_permissions = !self.may_be_a_layer()
-            && (is_followed || inode.is_directory() && call.is_some_and(|call| call.shows_no_attrs()));
+        // The `OPEN` that follows a file's check catches up with its size. That could be a cut, which is best made by this reply.
+        let is_unopened = |copy: &mut NodeCopy| copy.has_sizes_since.is_none() && copy.opens.all == 0;
+        let is_unused = || self.with_copy(node, is_unopened) == Some(true) && !self.may_have_pages(node);
+        // In a turn, another kernel may have shown a smaller size of which this one has yet to hear.
+        let is_followed =
+            || self.turn_of(node).phase() == Phase::Quiet && self.has_each_size(inode, node) == Some(true);
+        let only_checks = |call: Syscall| match inode.is_directory() {
+            true => call.shows_no_attrs(),
+            false => call.open_mode().is_some() && (is_followed() || is_unused()),
+        };
+        let will_read =
+            !inode.is_directory() && call.as_ref().and_then(Syscall::open_mode) == Some(libc::O_RDONLY);
+        let needs_only_permissions = !self.may_be_a_layer() && call.is_some_and(only_checks);
         let began = Instant::now();
         let attrs = if needs_only_permissions {
             self.client.permissions(inode).await?
-        } else if open_mode == Some(libc::O_RDONLY) {
+        } else if will_read {
             self.client.apply(inode, StatToRead).await?
         } else {
             self.client.stat(inode).await?
         };
         let mut attrs = self.allow_for_stores(node, attrs).await?;
         self.enter_copy(node, &attrs, began, needs_only_permissions);
-        if is_followed && needs_only_permissions {
+        if needs_only_permissions && attrs.kind == Kind::File {
             attrs.size = self.with_copy(node, |copy| copy.goal()).unwrap_or(attrs.size);
         }
         if inode.is_directory() && attrs.links > 0 {

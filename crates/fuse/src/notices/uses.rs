@@ -1,4 +1,4 @@
-//! Keeps this machine from both writing and running a file. Linux does not check that where reads are [fenced](crate::fence).
+//! Keeps this machine from both writing and running a file. Linux does not check that where reads meet the [turnstile](crate::turnstile).
 
 use std::sync::Arc;
 

@@ -15,10 +15,10 @@ use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId, STRIPE};
 
 use super::Position;
+use crate::devices::Device;
 use crate::failure::Result;
 use crate::kernel::{behaviour, may_fill_a_request};
 use crate::mount::Mount;
-use crate::mount_point::Device;
 use crate::quirks::{Source, Syscall, Transfer};
 
 /// A request has the `O_APPEND` of its descriptor, but neither of these.

@@ -9,9 +9,9 @@ use fuser::{Errno, INodeNo};
 use sixfold_fs::ops::WriteBack;
 
 use super::mappings::Mapping;
+use crate::devices::Device;
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::mount_point::Device;
 use crate::ops::Position;
 use crate::quirks::Transfer;
 

@@ -13,7 +13,7 @@ use fuser::{Errno, INodeNo, OpenAccMode};
 use futures::future::{Either, select};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
-use super::lease::{Hold, Holder};
+use super::lease::{Holder, LeaseUse};
 use super::sweep::END;
 use super::{Pages, State};
 use crate::failure::Result;
@@ -32,7 +32,7 @@ const EDIT_KEEPS_LEASE_FOR: Duration = Duration::from_secs(5);
 
 pub(super) struct Edit {
     epoch: u64,
-    hold: Option<Hold>,
+    lease_use: Option<LeaseUse>,
     /// The bytes that it zeroes inside the file.
     hole: Range<u64>,
 }
@@ -51,7 +51,7 @@ impl Drop for Change {
 
 impl State {
     pub(super) fn has_leased_edit(&self) -> bool {
-        self.edit.as_ref().is_some_and(|edit| edit.hold.is_some())
+        self.edit.as_ref().is_some_and(|edit| edit.lease_use.is_some())
     }
 
     /// Whether another thread has been seen to use pages into which it could store.
@@ -236,14 +236,14 @@ impl Mount {
     ) -> Result<u64> {
         // This call has the kernel's lock on the node, so the last one has returned.
         pages.end_edit(u64::MAX);
-        let (mut hold, mut caller) = (None, None);
+        let (mut lease_use, mut caller) = (None, None);
         if let Some(thread) = zeroer.filter(|_| pages.look(|state| state.readers > 0 || state.is_used)) {
             caller = Some((thread, Syscall::of(thread, &self.proc).await));
-            hold = Some(self.hold_or_take(pages, Holder::Call).await?);
+            lease_use = Some(self.hold_or_take(pages, Holder::Call).await?);
         }
         let (epoch, _replaced) = pages.update(|state| {
             state.epoch += 1;
-            (state.epoch, state.edit.replace(Edit { epoch: state.epoch, hold, hole }))
+            (state.epoch, state.edit.replace(Edit { epoch: state.epoch, lease_use, hole }))
         });
         if let Some((thread, call)) = caller {
             let (this, pages) = (self.clone(), pages.clone());
@@ -260,8 +260,9 @@ impl Mount {
 
     /// The kernel discards every reply until a truncation has cut its pages. So this finds its end without a lock, and for any caller.
     async fn watch_truncation(self: Arc<Self>, pages: Arc<Pages>, epoch: u64) {
-        let is_over =
-            |state: &State| state.edit.as_ref().is_none_or(|edit| edit.epoch != epoch || edit.hold.is_none());
+        let is_over = |state: &State| {
+            state.edit.as_ref().is_none_or(|edit| edit.epoch != epoch || edit.lease_use.is_none())
+        };
         while !pages.look(is_over) {
             pages.until(|state| state.is_recalled || is_over(state)).await;
             self.client.sleep(LOOK_EVERY).await;
@@ -275,7 +276,7 @@ impl Mount {
     /// waiting for this lease. So `/proc` may end the edit too. Failing that, the lease ends as a silent holder's does.
     async fn watch_edit(&self, pages: &Pages, epoch: u64, thread: u32, call: Option<Syscall>) {
         let is_over = |state: &State| state.edit.as_ref().is_none_or(|edit| edit.epoch != epoch);
-        let is_last = |state: &State| state.holds == 1 && state.changes == 0 && state.served.is_empty();
+        let is_last = |state: &State| state.lease_uses == 1 && state.changes == 0 && state.served.is_empty();
         let mut alone_for = Duration::ZERO;
         while !pages.look(is_over) {
             pages.until(|state| state.is_recalled || is_over(state)).await;
@@ -299,7 +300,7 @@ impl Mount {
     /// So such an `open` goes on in the end, and leaves the wait to its page-ins.
     pub(super) async fn await_earlier_edit(self: &Arc<Self>, pages: &Arc<Pages>, mode: OpenAccMode) {
         let may_store = mode == OpenAccMode::O_RDWR;
-        let matters = |edit: &&Edit| edit.hold.is_none() || may_store && !edit.hole.is_empty();
+        let matters = |edit: &&Edit| edit.lease_use.is_none() || may_store && !edit.hole.is_empty();
         let Some(epoch) = pages.look(|state| Some(state.edit.as_ref().filter(matters)?.epoch)) else {
             return;
         };
@@ -317,10 +318,10 @@ impl Mount {
     /// has written there for lack of a lease. It waits for a locked page, and only a failure unlocks one without filling it.
     pub(super) async fn keep_clear_of_hole(&self, pages: &Pages, offset: u64, data: &[u8]) -> Result<()> {
         let is_clear = |state: &State| {
-            let Some(Edit { hold, hole, .. }) = &state.edit else { return true };
+            let Some(Edit { lease_use, hole, .. }) = &state.edit else { return true };
             let within = |at: u64| data.len().min(at.saturating_sub(offset) as usize);
             let edited = &data[within(hole.start)..within(hole.end)];
-            let is_leased = hold.as_ref().is_some_and(|hold| !hold.lease.is_lost());
+            let is_leased = lease_use.as_ref().is_some_and(|lease_use| !lease_use.lease.is_lost());
             edited.is_empty() || state.mappers == 0 && (is_leased || edited.iter().all(|byte| *byte == 0))
         };
         if self.await_return(pages, is_clear).await { Ok(()) } else { Err(Errno::EINTR.into()) }

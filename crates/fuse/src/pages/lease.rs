@@ -33,7 +33,7 @@ impl State {
 }
 
 /// While this lives, the lease is not given back. If that is lost, the same goes for the node's next lease.
-pub(crate) struct Hold {
+pub(crate) struct LeaseUse {
     pages: Arc<Pages>,
     pub(super) lease: Arc<PageLease>,
     holder: Holder,
@@ -52,26 +52,26 @@ impl Holder {
     fn may_hold_up_recall(self, state: &State) -> bool {
         match self {
             Self::PageIn => state.holding_calls > 0 && state.changes == 0,
-            Self::Call => state.holds > 0 || !state.served.is_empty(),
+            Self::Call => state.lease_uses > 0 || !state.served.is_empty(),
         }
     }
 }
 
 impl Pages {
-    pub(super) fn hold(self: &Arc<Self>, holder: Holder) -> Option<Hold> {
+    pub(super) fn hold(self: &Arc<Self>, holder: Holder) -> Option<LeaseUse> {
         self.update(|state| {
             let lease = state.exclusive.clone()?;
-            state.holds += 1;
+            state.lease_uses += 1;
             state.holding_calls += u32::from(holder == Holder::Call);
-            Some(Hold { pages: self.clone(), lease, holder })
+            Some(LeaseUse { pages: self.clone(), lease, holder })
         })
     }
 }
 
-impl Drop for Hold {
+impl Drop for LeaseUse {
     fn drop(&mut self) {
         self.pages.update(|state| {
-            state.holds -= 1;
+            state.lease_uses -= 1;
             state.holding_calls -= u32::from(self.holder == Holder::Call);
         });
     }
@@ -82,10 +82,10 @@ impl Mount {
     pub(crate) async fn hold_lease_for_cut(self: &Arc<Self>, node: INodeNo) -> Option<impl Send + use<>> {
         let pages = self.pages(node)?;
         // A page-in that has the lease may be waiting for this cut.
-        if pages.look(|state| state.holds > 0)
-            && let Some(hold) = pages.hold(Holder::Call)
+        if pages.look(|state| state.lease_uses > 0)
+            && let Some(lease_use) = pages.hold(Holder::Call)
         {
-            return Some(hold);
+            return Some(lease_use);
         }
         self.hold_or_take(&pages, Holder::Call).await.ok()
     }
@@ -124,7 +124,11 @@ impl Mount {
     }
 
     /// Holds the lease if the node has one. One that has been recalled is given back first, where that can be.
-    pub(super) async fn hold(&self, pages: &Arc<Pages>, holder: Holder) -> sixfold_fs::Result<Option<Hold>> {
+    pub(super) async fn hold(
+        &self,
+        pages: &Arc<Pages>,
+        holder: Holder,
+    ) -> sixfold_fs::Result<Option<LeaseUse>> {
         let may_go = |state: &State| !state.is_recalled || holder.may_hold_up_recall(state);
         while pages.look(|state| state.is_recalled) {
             pages.until(|state| may_go(state) || state.overdue().is_some()).await;
@@ -143,12 +147,12 @@ impl Mount {
         self: &Arc<Self>,
         pages: &Arc<Pages>,
         holder: Holder,
-    ) -> sixfold_fs::Result<Hold> {
+    ) -> sixfold_fs::Result<LeaseUse> {
         Lock::Lease.is_awaited();
         let inode = pages.inode;
         loop {
-            if let Some(hold) = self.hold(pages, holder).await? {
-                return Ok(hold);
+            if let Some(lease_use) = self.hold(pages, holder).await? {
+                return Ok(lease_use);
             }
             let taking = pages.taking.clone().lock_owned().await;
             if pages.look(|state| state.exclusive.is_none()) {
@@ -160,7 +164,7 @@ impl Mount {
                     drop(taking);
                 });
                 match taken.await.unwrap_or(Ok(None)) {
-                    Ok(Some(hold)) => return Ok(hold),
+                    Ok(Some(lease_use)) => return Ok(lease_use),
                     Ok(None) => {}
                     Err(full @ Error::Log(LogError::Full(_))) => return Err(full),
                     Err(error) if holder == Holder::Call && HardWait::goes_on() => {
@@ -212,7 +216,7 @@ impl Mount {
     }
 
     async fn keep_lease(self: Arc<Self>, pages: Arc<Pages>, lease: Arc<PageLease>) {
-        let is_idle = |state: &State| state.holds == 0 && (state.mappers == 0 || !state.is_used);
+        let is_idle = |state: &State| state.lease_uses == 0 && (state.mappers == 0 || !state.is_used);
         select(
             pin!(pages.until(|state| is_idle(state)
                 || state.is_recalled
@@ -232,7 +236,7 @@ impl Mount {
         self.page_cache.leases.lock().remove(&pages.node);
         pages.until(|state| state.saved == state.arrived).await;
         pages.update(|state| {
-            assert!(state.holds == 0 || lease.is_lost(), "a hold has outlasted its lease");
+            assert!(state.lease_uses == 0 || lease.is_lost(), "a use has outlasted its lease");
             (state.exclusive, state.is_recalled, state.is_doubted) = (None, false, false);
             (state.leases_ending, state.epoch) = (state.leases_ending + 1, state.epoch + 1);
         });
@@ -269,7 +273,7 @@ impl Mount {
         loop {
             self.sweep_all(pages).await;
             // A call that holds a lost lease may be waiting for a page-in, which needs the next lease.
-            pages.until(|state| state.holds == 0 || lease.is_lost() || !state.served.is_empty()).await;
+            pages.until(|state| state.lease_uses == 0 || lease.is_lost() || !state.served.is_empty()).await;
             if pages.look(|state| state.served.is_empty() && state.tail.is_none()) {
                 return;
             }

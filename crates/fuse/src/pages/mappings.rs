@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 
 use fuser::INodeNo;
 
-use crate::mount_point::Device;
+use crate::devices::Device;
 use crate::quirks::IS_PROC_OURS;
 
 /// A line of `/proc/PID/maps` for a shared mapping.

@@ -14,7 +14,7 @@ use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
-use super::lease::{Hold, Holder};
+use super::lease::{Holder, LeaseUse};
 use super::room::blank_bytes;
 use super::{Pages, State};
 use crate::failure::Result;
@@ -30,7 +30,7 @@ const QUICK_SWEEP_BYTES: u64 = 128 << 20;
 
 enum Lease {
     Shared(Reference),
-    Exclusive(Hold),
+    Exclusive(LeaseUse),
 }
 
 impl Lease {
@@ -42,7 +42,7 @@ impl Lease {
     fn is_sure(&self) -> bool {
         match self {
             Self::Shared(reference) => reference.is_sure(),
-            Self::Exclusive(hold) => hold.lease.is_sure(),
+            Self::Exclusive(lease_use) => lease_use.lease.is_sure(),
         }
     }
 }
@@ -265,7 +265,7 @@ impl Mount {
         let mut data = match (ahead, &lease) {
             (Some(ahead), _) => ahead.data,
             (None, Lease::Shared(_)) => self.client.apply(pages.inode, read).await?,
-            (None, Lease::Exclusive(hold)) => match hold.lease.apply(read).await {
+            (None, Lease::Exclusive(lease_use)) => match lease_use.lease.apply(read).await {
                 Err(Error::FileLockLost(inode)) => {
                     // This also wakes the keeper of the lease, and the next try takes another.
                     pages.update(|state| state.epoch += 1);
@@ -292,8 +292,8 @@ impl Mount {
             self.client.confirm_locks(pages.inode).await?;
             return self.hold_or_take(pages, Holder::PageIn).await.map(Lease::Exclusive);
         }
-        if let Some(hold) = self.hold(pages, Holder::PageIn).await? {
-            return Ok(Lease::Exclusive(hold));
+        if let Some(lease_use) = self.hold(pages, Holder::PageIn).await? {
+            return Ok(Lease::Exclusive(lease_use));
         }
         let reference = self.client.refer(pages.inode, pages.look(State::shared_flags));
         reference.stand().await?;
@@ -311,14 +311,14 @@ impl Mount {
         let end = asked.start + data.len() as u64;
         let now = self.client.now();
         // The cut may yet meet another page-in, which must not have to wait for the lease.
-        if pages.look(|state| state.holds > 0 && !state.has_leased_edit())
+        if pages.look(|state| state.lease_uses > 0 && !state.has_leased_edit())
             && self.is_cutting(pages.node)
-            && let Some(hold) = pages.hold(Holder::Call)
+            && let Some(lease_use) = pages.hold(Holder::Call)
         {
             let (this, node) = (self.clone(), pages.node);
             self.client.spawn(async move {
                 this.await_cut(node).await;
-                drop(hold);
+                drop(lease_use);
             });
         }
         if pages.look(|state| state.mappers > 0) {

@@ -48,6 +48,11 @@ impl Default for Threads {
 }
 
 impl State {
+    /// Whether only a notice would drop the pages. One that was served for a cut has no lease of its own.
+    pub(super) fn is_shared(&self) -> bool {
+        self.shared.is_some() || self.exclusive.is_none() && !self.served.is_empty()
+    }
+
     fn served_in(&self, bytes: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
         self.served.overlapping(bytes).map(|run| run.start.max(bytes.start)..run.end.min(bytes.end))
     }
@@ -58,7 +63,7 @@ impl Mount {
     pub(crate) async fn recall_shared_pages(self: &Arc<Self>, node: INodeNo) {
         let Some(pages) = self.pages(node) else { return };
         pages.update(|state| state.epoch += 1);
-        if pages.look(|state| state.shared.is_some()) {
+        if pages.look(State::is_shared) {
             self.sweep_outdated(&pages).await;
             drop(pages.update(|state| state.shared.take()));
         }

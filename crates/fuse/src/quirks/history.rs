@@ -17,6 +17,7 @@ use fuser::INodeNo;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use sixfold_fs::Found;
+use sixfold_fs::item::DirEntry;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 
@@ -43,6 +44,17 @@ pub(crate) struct Lookup {
     pub(crate) began: Instant,
     /// The answer, if it told only the kind of a rename's target.
     pub(crate) stand_in: Option<Found>,
+    /// Absent for a directory, and if this was the second lookup already.
+    pub(crate) first: Option<FirstAnswer>,
+}
+
+/// What a lookup leaves for a second one of the same name, in the same step of a path.
+#[derive(Clone, Copy)]
+pub(crate) struct FirstAnswer {
+    pub(crate) entry: DirEntry,
+    pub(crate) began: Instant,
+    /// The directory's [count](crate::nodes::NodeTable::namings_in) after this answer, if no other has come since it began.
+    pub(crate) namings: u32,
 }
 
 /// What a thread's history says about its next lookup.
@@ -54,6 +66,7 @@ pub(crate) struct Context {
     pub(crate) other_dir: Option<INodeNo>,
     /// What the rename has just been told of this same target, under the locks that it still holds.
     pub(crate) stand_in: Option<Found>,
+    pub(crate) first: Option<FirstAnswer>,
 }
 
 /// A directory's node that another machine has moved.
@@ -105,17 +118,20 @@ impl RequestHistory {
     pub(crate) fn begin_lookup(&mut self, thread: u32, place: &Place) -> Context {
         let history = self.of(thread);
         // The kernel looks a name up twice in a row if the first answer was not what it remembered.
-        let mut stand_in = None;
+        let (mut stand_in, mut first) = (None, None);
         if let Some(index) = history.lookups.iter().position(|lookup| lookup.place == *place) {
-            let first = history.lookups.remove(index).filter(|_| index < history.lookups_since_getattr);
-            stand_in = first.and_then(|first| first.stand_in);
+            if let Some(last) =
+                history.lookups.remove(index).filter(|_| index < history.lookups_since_getattr)
+            {
+                (stand_in, first) = (last.stand_in, last.first.filter(|_| index == 0));
+            }
             history.lookups_since_getattr -= usize::from(index < history.lookups_since_getattr);
         }
         let source = history.lookups.front().filter(|_| history.lookups_since_getattr > 0);
         let other_dir =
             source.map(|lookup| lookup.place.node).or(history.checked).filter(|dir| *dir != place.node);
         (history.is_past_target, history.has_rename_lock) = (source.is_some(), other_dir.is_some());
-        Context { source: source.cloned(), other_dir, stand_in }
+        Context { source: source.cloned(), other_dir, stand_in, first }
     }
 
     pub(crate) fn note_lookup(&mut self, thread: u32, lookup: Lookup) {
@@ -237,6 +253,7 @@ mod tests {
             links: 1,
             began: Instant::now(),
             stand_in: None,
+            first: None,
         }
     }
 

@@ -14,7 +14,8 @@ use fuser::INodeNo;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use sixfold_fs::item::Name;
 
-use crate::mount_point::Device;
+use crate::devices::Device;
+use crate::mount_table::{rows, unescape};
 
 /// The most that is read of one namespace's table of mounts, and how much of it between two looks at the clock.
 const TABLE_BYTES_MAX: usize = 64 << 20;
@@ -64,45 +65,16 @@ fn table_of(process: &Path, is_late: IsLate) -> Option<Vec<u8>> {
     Some(table)
 }
 
-/// A line of `mountinfo`, with its fields as they stand there.
-struct MountLine<'a> {
-    id: &'a [u8],
-    parent: &'a [u8],
-    is_of_volume: bool,
-    root: &'a [u8],
-    point: &'a [u8],
-}
-
-fn mounts_in(table: &[u8], (major, minor): Device) -> impl Iterator<Item = MountLine<'_>> {
-    let device = format!("{major}:{minor}");
-    table.split(|byte| *byte == b'\n').filter_map(move |line| {
-        let mut fields = line.split(|byte| *byte == b' ');
-        let (id, parent, is_of_volume) =
-            (fields.next()?, fields.next()?, fields.next()? == device.as_bytes());
-        Some(MountLine { id, parent, is_of_volume, root: fields.next()?, point: fields.next()? })
-    })
-}
-
-/// In `mountinfo`, each backslash begins the three octal digits of a byte.
-fn unescape(field: &[u8]) -> PathBuf {
-    let mut pieces = field.split(|byte| *byte == b'\\');
-    let mut path = pieces.next().unwrap_or_default().to_vec();
-    for (digits, rest) in pieces.filter_map(<[u8]>::split_first_chunk::<3>) {
-        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
-        path.extend(rest);
-    }
-    OsString::from_vec(path).into()
-}
-
 /// This takes time in proportion to the table's length.
-fn has_mount_at(table: &[u8], device: Device, path: &Path) -> bool {
+fn has_mount_at(table: &[u8], (major, minor): Device, path: &Path) -> bool {
+    let device = format!("{major}:{minor}");
     // For each mount of the volume that shows any of `path`: its mount point, and the way from there to `path`.
-    let parents = HashMap::<_, _>::from_iter(mounts_in(table, device).filter_map(|mount| {
-        let root = mount.is_of_volume.then(|| unescape(mount.root))?;
+    let parents = HashMap::<_, _>::from_iter(rows(table).filter_map(|mount| {
+        let root = (mount.device == device.as_bytes()).then(|| unescape(mount.root))?;
         let way = if root.starts_with(path) { Path::new("") } else { path.strip_prefix(root).ok()? };
         Some((mount.id, (mount.point, way)))
     }));
-    mounts_in(table, device).any(|child| {
+    rows(table).any(|child| {
         parents.get(child.parent).is_some_and(|&(point, way)| {
             let below = child.point.strip_prefix(point);
             below.is_none_or(|below| unescape(below.strip_prefix(b"/").unwrap_or(below)).starts_with(way))

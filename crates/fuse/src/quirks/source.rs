@@ -9,8 +9,8 @@ use procfs_core::FromRead;
 use procfs_core::process::{LimitValue, Limits};
 
 use super::searches::number_behind;
+use crate::devices::Device;
 use crate::kernel::{REQUEST_PAGES, page_bytes};
-use crate::mount_point::Device;
 
 /// Linux writes at most this in one call, rounded down to a page (`MAX_RW_COUNT`).
 const CALL_BYTES_MAX: u64 = i32::MAX as u64;

@@ -12,15 +12,15 @@ use sixfold_fs::{Client, Detail, Error, Rename};
 use sixfold_protocol::InodeId;
 
 use super::ProcReaders;
-use super::history::{Context, DueMove, Lookup, RequestHistory, Risk};
+use super::history::{Context, DueMove, FirstAnswer, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
 use super::moves::false_if_gone;
 use super::repeats::Repeats;
 use super::searches::{self, IsLate};
 use super::syscall::{Look, Syscall};
+use crate::devices::Device;
 use crate::failure::{Failure, Result};
 use crate::kernel::{Kernel, Lane, behaviour};
-use crate::mount_point::Device;
 use crate::nodes::{Found, Nodes};
 use crate::ops::Place;
 
@@ -51,14 +51,20 @@ impl KernelTree {
     }
 
     /// Runs the `search` for a name, and chooses the node with which the kernel is answered.
+    ///
+    /// The kernel asks twice for a name that has been replaced, and the second search is given the entry that the first has found.
+    /// That is left out if the directory has given any other node a name meanwhile, which the older answer could take away again.
     pub(crate) async fn lookup<F: Future<Output = Result<sixfold_fs::Found>>>(
         &self,
         place: &Place,
         (look, is_own): (&Look<'_>, bool),
-        search: impl Fn() -> F,
+        search: impl Fn(Option<DirEntry>) -> F,
     ) -> Result<(INodeNo, sixfold_fs::Found)> {
         let thread = look.thread;
-        let (began, context) = (Instant::now(), &self.history.lock().begin_lookup(thread, place));
+        let context = &self.history.lock().begin_lookup(thread, place);
+        let namings = self.nodes.lock().namings_in(place.node);
+        let first = context.first.filter(|first| first.namings == namings);
+        let began = first.map_or_else(Instant::now, |first| first.began);
         let is_repeat = self.is_repeat(thread).await;
         if is_repeat {
             self.repeats.expect(thread);
@@ -67,10 +73,11 @@ impl KernelTree {
             if let Some(stand_in) = context.stand_in {
                 (None, stand_in)
             } else if self.repeats.is_expected(thread) {
-                let (open, found) = Box::pin(self.client.find_and_open(search, |found| found.inode)).await?;
+                let opened = self.client.find_and_open(|| search(None), |found| found.inode);
+                let (open, found) = Box::pin(opened).await?;
                 (Some(open), found)
             } else {
-                (None, search().await?)
+                (None, search(first.map(|first| first.entry)).await?)
             };
         let mut found = Found::plain(place, inode, began);
         if let Some(source) = &context.source
@@ -108,7 +115,13 @@ impl KernelTree {
         if let Some(open) = open {
             self.repeats.keep(thread, node, open);
         }
-        let lookup = Lookup { place: place.clone(), inode, node, links: attrs.links, began, stand_in };
+        let entry = DirEntry { inode, kind: attrs.kind, stamp };
+        let first = (first.is_none() && !inode.is_directory()).then_some(FirstAnswer {
+            entry,
+            began,
+            namings: namings.wrapping_add(1),
+        });
+        let lookup = Lookup { place: place.clone(), inode, node, links: attrs.links, began, stand_in, first };
         let mut history = self.history.lock();
         if let Some((moved, _)) = moved.filter(|_| (is_moving || gets_stand_in) && !is_own) {
             history.follow_next(thread, DueMove { node: moved, found: Some(lookup.clone()) });

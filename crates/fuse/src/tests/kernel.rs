@@ -22,11 +22,11 @@ use sixfold_fs::ops::SetAttrs;
 use sixfold_protocol::InodeId;
 
 use crate::caller::Requester;
+use crate::devices::Device;
 use crate::failure::Result;
 use crate::fd_keeper::Question;
 use crate::kernel::{Goal, Kernel, KernelCopy, Lane, page_bytes};
 use crate::mount::Mount;
-use crate::mount_point::Device;
 use crate::ops::{Piece, Place, Position, new_inode};
 
 pub(super) const NAME: Name = Name::from_static(b"file");
@@ -65,9 +65,11 @@ struct Copy {
     /// The threads that have been woken, and have yet to set a size.
     runnable: Vec<u32>,
     hides_threads: bool,
-    fence_shuts_at: sixfold_protocol::Instant,
+    turnstile_shuts_at: sixfold_protocol::Instant,
     /// Until then the threads that refresh get no processor.
     starved_until: sixfold_protocol::Instant,
+    /// How long they take to return from each call.
+    refresh_returns_after: Duration,
     /// Raises and drops share one processor.
     notified_at: sixfold_protocol::Instant,
 }
@@ -102,6 +104,10 @@ impl SimKernel {
         self.copy.lock().starved_until = self.client.now() + time;
     }
 
+    pub(super) fn delay_returns_of_refreshes(&self, time: Duration) {
+        self.copy.lock().refresh_returns_after = time;
+    }
+
     /// As if so much work on other files came first.
     pub(super) fn delay_notifications(&self, time: Duration) {
         self.copy.lock().notified_at = self.client.now() + time;
@@ -114,20 +120,20 @@ impl SimKernel {
 
     /// Whether `sendfile` would stop before this offset, and ask nothing.
     pub(super) fn ends_reads_before(&self, end: u64) -> bool {
-        self.size() < end && !self.is_fenced()
+        self.size() < end && !self.turnstile_is_shut()
     }
 
-    pub(super) fn is_fenced(&self) -> bool {
+    pub(super) fn turnstile_is_shut(&self) -> bool {
         let now = self.client.now();
-        now >= self.copy.lock().fence_shuts_at
+        now >= self.copy.lock().turnstile_shuts_at
     }
 
     /// Where `sendfile` stops.
     pub(super) async fn end_of_read(&self) -> Result<u64> {
-        if self.is_fenced() {
+        if self.turnstile_is_shut() {
             let Position { inode, node, .. } = self.at(0);
             self.mount()
-                .pass_fence(inode, node, Question { thread: PROGRAM.thread, since: self.client.now() })
+                .pass_turnstile(inode, node, Question { thread: PROGRAM.thread, since: self.client.now() })
                 .await?;
         }
         Ok(self.size())
@@ -154,7 +160,9 @@ impl SimKernel {
         let (place, version) =
             (Place { dir: InodeId::ROOT, node: INodeNo::ROOT, name: NAME }, self.version());
         // The mount times the way from a thread's lookup to its open by the real clock.
-        let attr = self.mount().lookup(place, Requester { thread: PROGRAM.thread + 2, ..PROGRAM }).await?;
+        let caller = Requester { thread: PROGRAM.thread + 2, ..PROGRAM };
+        self.mount().tree.note_getattr(caller.thread, place.node);
+        let attr = self.mount().lookup(place, caller).await?;
         {
             let copy = &mut *self.copy.lock();
             copy.lookups += 1;
@@ -178,10 +186,15 @@ impl SimKernel {
         self.stat().await.map(|_| handle)
     }
 
+    /// The node stays, with its pages.
+    pub(super) fn release(&self, handle: FileHandle) {
+        drop(self.mount().handles.take(handle));
+    }
+
     /// Writes the stores back, releases the open file, and forgets the node.
     pub(super) async fn close(&self, handle: FileHandle) {
         self.invalidate(0..u64::MAX).await;
-        drop(self.mount().handles.take(handle));
+        self.release(handle);
         let node = self.at(0).node;
         let lookups = std::mem::take(&mut *self.copy.lock()).lookups;
         self.mount().forget(node, lookups);
@@ -553,6 +566,10 @@ impl Kernel for SimKernel {
             self.meet(goal).await.ok()?;
             let FileAttr { perm: mode, uid, gid, .. } = self.attr();
             let copy = KernelCopy { permissions: Permissions { inode, mode, uid, gid }, size: self.size() };
+            let late = self.copy.lock().refresh_returns_after;
+            if !late.is_zero() {
+                self.client.sleep(late).await;
+            }
             self.wake().await;
             Some(copy)
         }
@@ -583,12 +600,12 @@ impl Kernel for SimKernel {
             .or((thread == REFRESHER.thread).then_some(Goal::Size))
     }
 
-    fn has_fence(&self) -> bool {
+    fn has_turnstile(&self) -> bool {
         true
     }
 
-    fn shut_fence_at(&self, time: sixfold_protocol::Instant) {
-        self.copy.lock().fence_shuts_at = time;
+    fn shut_turnstile_at(&self, time: sixfold_protocol::Instant) {
+        self.copy.lock().turnstile_shuts_at = time;
     }
 
     /// A simulated mount never stops running.

@@ -60,7 +60,7 @@ fn a_check_of_permissions_does_not_go_by_a_late_notice() {
 }
 
 #[test]
-fn a_read_at_the_fence_does_not_go_by_a_late_notice() {
+fn a_read_at_the_turnstile_does_not_go_by_a_late_notice() {
     on_seeds(|seed| {
         let missed = miss(seed, [0, 5000].map(resize));
         let end = call_before_return(missed, async |machine| machine.kernel.end_of_read().await);

@@ -7,6 +7,7 @@ mod many_files;
 mod missed_changes;
 mod neighbours;
 mod programs;
+mod second_lookups;
 mod sizes;
 mod truncations;
 mod unrecorded_locks;
@@ -349,7 +350,7 @@ fn a_kernel_that_is_cut_off_has_no_page_and_ends_no_read_early() {
         studio.stage.cut_off(host, false);
         assert_eq!(succeed(studio.stage.finish(read)), 200);
         studio.stage.pass(Duration::from_secs(10));
-        assert!(!kernel.is_fenced());
+        assert!(!kernel.turnstile_is_shut());
     });
 }
 

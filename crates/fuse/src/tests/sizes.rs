@@ -40,7 +40,7 @@ fn an_appender_that_stays_cut_off_gets_the_outages_error() {
     studio.stage.pass(Duration::from_secs(1));
     let (began, appended) = (studio.stage.now(), studio.stage.start(appender.host, append(appender.clone())));
     assert_eq!(studio.stage.finish(appended).map_err(|failure| failure.errno()), Err(fuser::Errno::EIO));
-    assert!(studio.stage.now() - began < Duration::from_secs(20) && appender.kernel.is_fenced());
+    assert!(studio.stage.now() - began < Duration::from_secs(20) && appender.kernel.turnstile_is_shut());
     studio.stage.cut_off(appender.host, false);
     studio.stage.pass(Duration::from_secs(10));
     assert_eq!(studio.on(0, append), 101);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use sixfold_fs::ops::{SetAttrs, TurnId};
 use sixfold_fs::{Error, HardWait};
 
+use super::kernel::SimKernel;
 use super::{Machine, READ_ONLY_CREDENTIAL, ROUNDS, Studio, on_seeds, resize, succeed, write_at};
 use crate::failure::Result;
 
@@ -337,6 +338,38 @@ fn a_mapping_has_a_write_that_follows_a_cut_without_a_turn() {
 #[ignore = "known issue: cut-without-a-hold"]
 fn a_kernel_has_the_size_of_a_cut_without_a_turn() {
     cut_without_a_turn(|[cut, _]| assert_eq!(cut, 100, "FIONREAD would be wrong"));
+}
+
+/// A page-in that holds a cut up is answered without a lease, and its file may be closed before the cut has ended.
+#[test]
+fn no_page_of_a_cut_outlasts_the_last_close() {
+    async fn load(kernel: &SimKernel, offset: u64) -> Result<u8> {
+        let handle = kernel.open(libc::O_RDONLY).await?;
+        kernel.fault(offset).await.inspect(|_| kernel.release(handle))
+    }
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 3001, &[libc::O_RDWR, libc::O_RDONLY]);
+        let Machine { kernel, handle, .. } = &studio.machines[1];
+        kernel.release(*handle);
+        kernel.delay_returns_of_refreshes(Duration::from_millis(seed));
+        for round in 1..=ROUNDS / 2 {
+            studio.everywhere(1, async |machine, _| {
+                let kernel = &machine.kernel;
+                for size in (100..106).rev().filter(|_| machine.index == 0) {
+                    kernel.touch(0, |byte| !byte).await?;
+                    kernel.set_attrs(resize(size)).await?;
+                    dawdle(&machine).await;
+                }
+                while machine.index == 1 && kernel.stat().await? > 100 {
+                    load(kernel, 0).await?;
+                    kernel.wake().await;
+                }
+                Ok(())
+            });
+            studio.on(0, async move |machine| write_at(&machine, 3000, round).await);
+            assert_eq!(studio.on(1, async |it| load(&it.kernel, 3000).await), round, "a page is stale");
+        }
+    });
 }
 
 /// In each round, the machines with these `flags` play their `parts` at about one time, beside a last machine that keeps

@@ -8,10 +8,9 @@ use sixfold_protocol::message::{Forwarded, Want};
 use sixfold_protocol::reference::Change;
 use sixfold_protocol::{InodeId, Instant, TermId, Version, unless_planted};
 
-use super::Results;
 use super::queue::Queue;
 use crate::cache::{Cache, Overwritten};
-use crate::call::{Call, Caller};
+use crate::call::{Call, Caller, Results};
 use crate::company::Company;
 use crate::context::Context;
 use crate::reply_cache::{OpenReplies, Tried, run_once};

@@ -158,7 +158,7 @@ impl<S: StateMachine> Inode<S> {
             false => !may_defer && state.may_lease_unfinished(),
         };
         if let Some(part) = call.written_part.as_ref().filter(|part| self.is_worth(cx, part, writer)) {
-            self.lease_parts(cx, part, writer);
+            self.lease_written_part(cx, part, writer);
         } else if !self.id.is_directory()
             && is_of_use
             && !self.cache.state.is_orphan()
@@ -169,6 +169,16 @@ impl<S: StateMachine> Inode<S> {
             let covered =
                 Covered::Whole { version: self.cache.version, items: None, stripes: Stripes::default() };
             self.give(cx, writer.1, self.cache.metadata.clone(), covered);
+        }
+    }
+
+    /// A second lease on the same part could cross its client's next write, which would then have to recall it.
+    pub(super) fn lease_written_part(&mut self, cx: &mut Context, part: &Part, writer: (ClientId, Asked)) {
+        if !cx.lessor.has_given(self.id, part, writer.1.link)
+            && self.is_worth(cx, part, writer)
+            && self.may_lease(cx, part)
+        {
+            self.lease_parts(cx, part, writer);
         }
     }
 

@@ -16,9 +16,8 @@ use sixfold_protocol::timing::{
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, LogError, ServerId, WRITE_QUORUM};
 
-use super::Results;
 use crate::StateMachine;
-use crate::call::Call;
+use crate::call::{Call, Results};
 use crate::context::Context;
 use crate::session::QUORUMS;
 use crate::slow::Wait;

@@ -7,7 +7,7 @@
 //! term, and never both.
 //!
 //! That lease can outlast the client's own writes (rule 12). One that only records what is decided runs on the copy too. After
-//! a write of data the copy is not read again, but the lease goes on covering a reference.
+//! a write of data only the copy's stable part is read again, and the lease goes on covering a reference.
 
 use std::collections::BTreeMap;
 
@@ -16,12 +16,13 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::message::InodeRequest;
 use sixfold_protocol::read_lease::{Covered, Part, ReadLease};
 use sixfold_protocol::timing::{COVER_USED_FOR, HEDGE_AFTER, PART_LEASE_USED_FOR};
-use sixfold_protocol::{InodeId, Instant, is_planted};
+use sixfold_protocol::{InodeId, Instant, is_planted, unless_planted};
 
 use super::Inode;
 use super::fetch::Source;
 use crate::call::Call;
 use crate::context::Context;
+use crate::session::Sessions;
 use crate::{Answer, CommittedView, Data, Object, StateMachine, Stop};
 
 /// The most items of one inode that a client has leases on.
@@ -68,8 +69,18 @@ impl<S: StateMachine> Leases<S> {
             && !cx.is_overdue(HEDGE_AFTER, self.inode, began)
     }
 
-    fn read_parts(&self, now: Instant, op: &S::Op) -> Option<S::Output> {
-        let (state, _) = self.stable.as_ref().filter(|(_, since)| now - *since < PART_LEASE_USED_FOR)?;
+    fn read_parts(&self, now: Instant, copy: &S, op: &S::Op) -> Option<S::Output> {
+        let stable = self.stable.as_ref().filter(|(_, since)| now - *since < PART_LEASE_USED_FOR);
+        let is_copy_stable = || {
+            self.is_spared
+                && !self.inode.is_directory()
+                && unless_planted!(
+                    copy.may_lease(&Part::Stable),
+                    "lease-12-trust-a-set-id-bit-after-an-own-write",
+                    true
+                )
+        };
+        let state = stable.map(|(state, _)| state).or_else(|| is_copy_stable().then_some(copy))?;
         let item = &|key: &Key| self.items.get(key).map(Option::as_ref);
         S::read_at_once(op, &CommittedView::of_leased_parts(self.inode, state, item))
     }
@@ -182,7 +193,9 @@ impl<S: StateMachine> Inode<S> {
         for call in self.queue.iter().filter(|call| call.is_write()) {
             call.changes.iter().for_each(|part| leases.give_back(cx, part.clone()));
             let is_of_data = matches!(call.properties.data, Data::Write(_) | Data::Append);
-            if is_of_data && (leases.is_whole || leases.is_spared) && cx.references.rests_on_cover(self.id) {
+            // A draft is looked up again to be renamed.
+            let is_of_use = self.cache.version.seq == 1 || cx.references.rests_on_cover(self.id);
+            if is_of_data && (leases.is_whole || leases.is_spared) && is_of_use {
                 leases.is_whole &= is_planted!("lease-12-read-a-copy-that-an-own-write-has-changed");
                 leases.spare(cx);
             } else if !(call.properties.may_defer && leases.is_spared) {
@@ -216,7 +229,9 @@ impl<S: StateMachine> Inode<S> {
     pub(super) fn read_leased_at_once(&mut self, cx: &mut Context, op: &S::Op) -> Option<S::Output> {
         let leases = self.leases.as_ref()?;
         let from_whole = leases.is_whole.then(|| self.pipeline.read_past(cx.now, &self.cache, op)).flatten();
-        let output = from_whole.or_else(|| leases.read_parts(cx.now, op)).filter(|_| leases.stand(cx));
+        let output = from_whole
+            .or_else(|| leases.read_parts(cx.now, &self.cache.state, op))
+            .filter(|_| leases.stand(cx));
         output.inspect(|_| cx.stats.leased_reads += 1)
     }
 
@@ -255,7 +270,7 @@ impl<S: StateMachine> Inode<S> {
         else {
             return Tried::ForHome;
         };
-        let from_parts = leases.read_parts(cx.now, &call.op);
+        let from_parts = leases.read_parts(cx.now, &self.cache.state, &call.op);
         if from_parts.is_none() && !(leases.is_whole && has_copy) {
             return Tried::ForHome;
         }
@@ -310,13 +325,20 @@ impl<S: StateMachine> Inode<S> {
         self.is_cached() || self.leases.as_ref().is_some_and(|leases| leases.items.contains_key(key))
     }
 
-    /// Whether no other client can write unnoticed in the time that a new reference may take to reach the servers.
-    pub(crate) fn is_covered(&mut self, cx: &Context) -> bool {
-        let lasts = |leases: &Leases<S>| {
-            let home = cx.session(self.id, leases.slot);
-            home.serial() == leases.session && cx.now + COVER_USED_FOR < home.read_leases_until()
-        };
-        self.lock.is_undisturbed(cx) || self.leases.as_ref().is_some_and(|it| it.is_whole && lasts(it))
+    /// Until when a new reference may count on it that no other client writes unnoticed.
+    pub(crate) fn covered_until(&mut self, cx: &Context) -> Option<Instant> {
+        match self.leased_until(cx.sessions, cx.now) {
+            Some(deadline) if self.id.is_directory() => Some(deadline),
+            leased => (self.lock.is_undisturbed(cx) || leased.is_some()).then(|| cx.now + COVER_USED_FOR),
+        }
+    }
+
+    /// The deadline of the lease on the whole inode, if that leaves a reference the time to reach the servers.
+    pub(crate) fn leased_until(&self, sessions: &Sessions, now: Instant) -> Option<Instant> {
+        let leases = self.leases.as_ref().filter(|leases| leases.is_whole)?;
+        let home = &sessions[self.id.set().server(leases.slot)];
+        let deadline = home.read_leases_until();
+        (home.serial() == leases.session && now + COVER_USED_FOR < deadline).then_some(deadline)
     }
 
     /// Whether a lease on the whole inode may be trusted at this moment.

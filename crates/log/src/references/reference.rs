@@ -47,13 +47,15 @@ pub(super) struct Reference {
     /// When it was last assessed. The user may have found that out by asking, whatever it was told.
     pub(super) was_in_touch: bool,
     pub(super) waiters: Vec<oneshot::Sender<()>>,
+    /// One of those is about to begin its read.
+    has_woken_waiter: bool,
     pub(super) heard: Option<Box<Heard>>,
 }
 
 /// Stands in for the servers until three have confirmed.
 #[derive(Clone, Copy)]
 pub(super) struct Cover {
-    pub(super) began_at: Instant,
+    pub(super) end: Instant,
     pub(super) flags: Flags,
 }
 
@@ -76,8 +78,9 @@ struct Reading {
 }
 
 impl Cover {
-    pub(super) fn end(&self) -> Instant {
-        self.began_at + COVER_USED_FOR
+    /// That leaves the servers time to confirm.
+    pub(super) fn told_by(&self) -> Instant {
+        Instant(self.end.0 - (COVER_USED_FOR / 2).as_nanos() as u64)
     }
 }
 
@@ -161,7 +164,7 @@ impl Reference {
 
     /// Forgets what has been read, if a change may have gone unheard since.
     pub(super) fn note_any_gap(&mut self, now: Instant) {
-        let is_covered = self.cover.is_some_and(|cover| now < cover.end());
+        let is_covered = self.cover.is_some_and(|cover| now < cover.end);
         if !is_covered && (self.cover.is_some() || !is_quorum(self.unbroken)) {
             self.read = Flags::empty();
         }
@@ -169,8 +172,15 @@ impl Reference {
             .retain(|reading| if reading.is_covered { is_covered } else { is_quorum(reading.slots) });
     }
 
+    pub(super) fn wake_waiters(&mut self) {
+        for waiter in std::mem::take(&mut self.waiters) {
+            self.has_woken_waiter |= waiter.send(()).is_ok();
+        }
+    }
+
     /// Gives the serial for [`end_reading`](Self::end_reading).
     pub(super) fn begin_reading(&mut self, serial: u64) -> u64 {
+        self.has_woken_waiter = false;
         let is_covered = self.cover.is_some();
         let (flags, slots) = self.cover.map_or((self.told, self.confirmed), |cover| (cover.flags, 0));
         let flags = flags & Flags::FOLLOWS;
@@ -200,7 +210,7 @@ impl Reference {
     }
 
     pub(super) fn is_being_read(&self) -> bool {
-        !self.readings.is_empty()
+        self.has_woken_waiter || !self.readings.is_empty()
     }
 
     pub(super) fn has_read(&self, flags: Flags) -> bool {
@@ -211,7 +221,7 @@ impl Reference {
     pub(super) fn is_in_touch(&self, vouching: Slots, now: Instant) -> bool {
         !self.read.is_empty()
             && match self.cover {
-                Some(cover) => now < cover.end() && is_quorum(vouching),
+                Some(cover) => now < cover.end && is_quorum(vouching),
                 None => is_quorum(self.unbroken & vouching),
             }
     }
@@ -219,7 +229,7 @@ impl Reference {
     pub(super) fn is_ready_to_read(&self, vouching: Slots, now: Instant) -> bool {
         let wanted = self.wanted() & Flags::FOLLOWS;
         match self.cover {
-            Some(cover) => cover.flags.contains(wanted) && now < cover.end() && is_quorum(vouching),
+            Some(cover) => cover.flags.contains(wanted) && now < cover.end && is_quorum(vouching),
             None => self.told.contains(wanted) && is_quorum(self.confirmed & vouching),
         }
     }

@@ -3,9 +3,9 @@
 //! That is the first moment at which a reference could cease to be sure, or a server could give up on a notice that the user
 //! has yet to heed. It does not cover the references of which the user has heeded that they are out of touch.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 
-use sixfold_protocol::timing::{COVER_USED_FOR, SILENT_HOLDER_MAX};
+use sixfold_protocol::timing::SILENT_HOLDER_MAX;
 use sixfold_protocol::{InodeId, Instant};
 
 use super::References;
@@ -19,8 +19,8 @@ pub(super) struct Sureness {
     reported: Instant,
     /// While the moment is past, the report is repeated, which shows that this client runs.
     repeat_at: Instant,
-    /// With their ends, in that order. Some have been replaced.
-    covers: VecDeque<(Instant, InodeId)>,
+    /// By their ends. Some have been replaced.
+    covers: BTreeSet<(Instant, InodeId)>,
 }
 
 impl References {
@@ -29,9 +29,8 @@ impl References {
         self.report_sureness(now);
     }
 
-    pub(super) fn note_cover(&mut self, inode: InodeId, now: Instant) {
-        if self.sureness.watcher.is_some() {
-            self.sureness.covers.push_back((now + COVER_USED_FOR, inode));
+    pub(super) fn note_cover(&mut self, inode: InodeId, end: Instant, now: Instant) {
+        if self.sureness.watcher.is_some() && self.sureness.covers.insert((end, inode)) {
             self.report_sureness(now);
         }
     }
@@ -41,13 +40,15 @@ impl References {
         let Sureness { watcher, reported, repeat_at, covers } = &mut self.sureness;
         let watcher = watcher.as_ref()?;
         // A cover that has run out counts until its reference has been assessed.
-        let is_over = |&mut (end, inode): &mut (Instant, InodeId)| {
-            self.all.get(&inode).and_then(|it| it.cover).is_none_or(|cover| cover.end() != end)
+        let is_over = |&(end, inode): &(Instant, InodeId)| {
+            self.all.get(&inode).and_then(|it| it.cover).is_none_or(|cover| cover.end != end)
                 || now >= end && self.untold.first().is_none_or(|(due, _)| *due > end)
         };
-        while covers.pop_front_if(is_over).is_some() {}
+        while covers.first().is_some_and(is_over) {
+            covers.pop_first();
+        }
         let doubt = self.unheeded_doubts.first().map(|_| Instant(0));
-        let limits = [doubt, self.notices.first_due(), covers.front().map(|(end, _)| *end)];
+        let limits = [doubt, self.notices.first_due(), covers.first().map(|(end, _)| *end)];
         let until = limits.into_iter().flatten().fold(self.vouches.first_end(), Instant::min);
         if std::mem::replace(reported, until) != until || now >= *repeat_at {
             *repeat_at = if now < until { until } else { now + SILENT_HOLDER_MAX / 4 };

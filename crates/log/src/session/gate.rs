@@ -116,7 +116,7 @@ impl Gate {
     }
 
     /// Gives the free places to the work that waits.
-    pub(super) fn admit(&mut self, now: Instant) {
+    pub(super) fn let_in(&mut self, now: Instant) {
         self.resting.retain(|rest| rest.goes_on(self.idle_pongs, now));
         while self.has_room()
             && let Some((key, mut line)) = self.waiting.pop_front()

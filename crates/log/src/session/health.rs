@@ -105,9 +105,9 @@ impl Sessions {
     /// Whether a set would be short of servers even with those that are expected to answer soon.
     pub(crate) fn is_hopeless(&self, set: SetId, mode: Mode, now: Instant) -> bool {
         // A server that answers pings but has not yet said welcome has just started, and soon will.
-        let starting =
-            set.servers().filter(|&server| self[server].is_opening() && self[server].lease_until > now);
-        self.answering(set).count() + starting.count() + self.count_swamped(set, now) < QUORUMS[mode as usize]
+        let is_of_use =
+            |it: &Session| it.is_answering() || it.is_opening() && it.lease_until > now || it.is_swamped(now);
+        set.servers().filter(|&server| is_of_use(&self[server])).count() < QUORUMS[mode as usize]
     }
 
     /// If just four of a set's servers answer, the latest time since which a call to each of the others has failed.
@@ -116,11 +116,11 @@ impl Sessions {
         down.into_iter().map(|server| self[server].failed_call).min().flatten()
     }
 
-    /// Whether the client has only just called a server for the first time, and has yet to hear its first pong.
+    /// Whether the client has only just called a server for the first time, and has yet to hear its first pong or its welcome.
     pub(crate) fn is_expected(&self, server: ServerId, now: Instant) -> bool {
         let Session { state, serial, clocks, connected_at, .. } = self[server];
-        let is_called = serial == 1 && matches!(state, State::Opening | State::Open);
-        is_called && clocks.is_none() && !self.is_overdue(FIRST_PONG_WITHIN, server.set(), connected_at, now)
+        let is_awaited = state == State::Opening || state == State::Open && clocks.is_none();
+        serial == 1 && is_awaited && !self.is_overdue(FIRST_PONG_WITHIN, server.set(), connected_at, now)
     }
 
     pub(crate) fn has_lost(&self, server: ServerId, boot: BootId, now: Instant) -> bool {

@@ -38,6 +38,13 @@ impl Sessions {
         })
     }
 
+    /// On a home, how late even its quickest peer's pongs are. Any call that came here would be about as late.
+    pub(crate) fn delay_of_links(&self) -> Duration {
+        let Some(host) = self.config.host else { return Duration::ZERO };
+        let peers = host.set().servers().filter(|&peer| peer != host && self[peer].is_answering());
+        peers.map(|peer| self[peer].latency.last_queue()).min().unwrap_or_default()
+    }
+
     /// On a home, notes the heirs of its own groups. Returns how many groups are new among them.
     pub(crate) fn note_own_heirs(&mut self, heirs: &Heirs) -> usize {
         let Some(host) = self.config.host else { return 0 };

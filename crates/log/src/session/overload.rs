@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use futures::channel::oneshot::Receiver;
-use sixfold_protocol::message::{Mode, Request};
+use sixfold_protocol::message::{Mode, Participation, Request};
 use sixfold_protocol::timing::{LEADER_TICK, PEAK_FADES_IN, QUEUE_MAX, QUICK_PING};
 use sixfold_protocol::{InodeId, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
@@ -29,8 +29,14 @@ impl Session {
         if self.was_overloaded(heard_at) { heard_at + SWAMPED_MAX } else { heard_at }
     }
 
-    fn is_swamped(&self, now: Instant) -> bool {
-        self.state == State::Open && self.liveness.is_suspect() && now < self.swamped_until()
+    pub(super) fn is_swamped(&self, now: Instant) -> bool {
+        let is_late = self.liveness.is_suspect() || self.is_starting();
+        matches!(self.state, State::Opening | State::Open) && is_late && now < self.swamped_until()
+    }
+
+    /// Whether the server has yet to say welcome, or to hear from its peers. Under a crowd of hellos each takes many turns.
+    fn is_starting(&self) -> bool {
+        self.state == State::Opening || self.participation == Participation::Starting
     }
 }
 
@@ -77,7 +83,7 @@ impl Sessions {
             }
         }
         let session = self.get(home);
-        session.gate.admit(now);
+        session.gate.let_in(now);
         if !session.was_overloaded(now) && session.gate.begin_probe() {
             self.ping(home, now);
         }
@@ -111,7 +117,10 @@ impl Sessions {
         // A stream fills the link whatever the gate does, and has its own credit.
         let is_link_free = latency.last_queue() <= QUEUE_MAX || self.is_streaming(set);
         let may_widen = is_idle && is_link_free || latency.is_steady() || is_stuck;
-        let load = if self.latency(set).is_overloaded_at(latency) {
+        // A server that is starting counts in no latency of its set, and cannot tell of its queue.
+        let is_awaited = self[server].is_starting() && !self.has_quorum(set, Mode::Exclusive);
+        let starts_slowly = is_awaited && latency.is_overloaded() && !latency.is_steady();
+        let load = if starts_slowly || self.latency(set).is_overloaded_at(latency) {
             self.get(server).overloaded_at = Some(now);
             Load::Excessive
         } else if !is_working || self[server].was_overloaded(now) {
@@ -174,7 +183,7 @@ impl Sessions {
         sessions.any(|session| session.was_overloaded(now) || session.is_swamped(now))
     }
 
-    /// How many of a set's servers are silent, but probably only working through a queue.
+    /// How many of a set's servers are silent or starting, but probably only working through a queue.
     pub(crate) fn count_swamped(&self, set: SetId, now: Instant) -> usize {
         set.servers().filter(|&server| self[server].is_swamped(now)).count()
     }

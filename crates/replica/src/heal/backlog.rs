@@ -15,7 +15,7 @@ use sixfold_store::Store;
 
 use super::pace::Pace;
 use super::progress::Progress;
-use super::ruins::Ruins;
+use super::suspects::Ruins;
 use crate::sync_point::SyncPoint;
 
 /// So many more repairs than the [pace](super::pace) allows may start for inodes that a client is using.

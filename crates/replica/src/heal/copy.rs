@@ -241,7 +241,7 @@ impl<'a> Copier<'a> {
             let Some(read) = healer.with_local(|local| local.fragments(inode, at, step.clone()))? else {
                 break;
             };
-            let ours = healer.load(Deferred::new(read.needs_disk(), || read.load())).await?;
+            let ours = healer.load(Deferred::new(read.needs_disk(), || read.without_owed().load())).await?;
             let is_new = |stripe: &u64| ours.version(*stripe).is_some_and(|it| mended.insert((*stripe, it)));
             let lost = lost_stripes(&ours).into_iter().flatten().filter(is_new);
             let wanted: RangeSet<u64> = lost.map(|stripe| stripe..stripe + 1).collect();

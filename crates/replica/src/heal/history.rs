@@ -38,31 +38,6 @@ pub(super) enum Route {
     Relay(LinkId),
 }
 
-/// The work on history that a server has yet to start.
-#[derive(Default)]
-pub(crate) struct Chores {
-    /// The runs of dead eras whose kept versions have been dropped since the server started, or are being.
-    swept: Vec<Range<Era>>,
-    is_sweeping: bool,
-    /// No more eras have died since the last sweep began.
-    is_swept: bool,
-    /// The inodes whose recovery a mount has had to leave to the servers.
-    unrecovered: BTreeSet<InodeId>,
-    recovering: BTreeSet<InodeId>,
-}
-
-impl Chores {
-    pub(crate) fn want_sweep(&mut self) {
-        self.is_swept = false;
-    }
-
-    pub(crate) fn want_recovery(&mut self, inode: InodeId) {
-        if !self.recovering.contains(&inode) {
-            self.unrecovered.insert(inode);
-        }
-    }
-}
-
 impl Healer {
     /// Gives the copy every kept version that goes with a later one, which has the metadata `target`. If that takes any copying,
     /// the copy is left partial.

@@ -80,6 +80,8 @@ impl Healer {
     pub(super) async fn repair_by_relay(&self, inode: InodeId, link: LinkId, offer: Offer) -> Result<Found> {
         let views = self.inspect_through(link, inode, offer).await;
         let (target, metadata) = decided_version(&views, false).ok_or(RetryReason::TooFewSources)?;
+        // Without its peers a server misses cuts, and would take no entry of a later era.
+        self.with_local(|local| local.note_era(metadata.tag.era))?;
         let is_committed = whole(&views).any(|(_, view)| view.replica_state.committed == target);
         let sources = whole(&views).filter(|(_, view)| view.replica_state.last.seq >= target.seq);
         let sources = Vec::from_iter(sources.map(|(server, _)| *server));

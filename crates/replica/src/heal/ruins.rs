@@ -7,12 +7,11 @@
 //! room and reached each other, and no writer or garbage collection was still within its time.
 //! An inode that only a lost disk could settle is passed over in the same way.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::timing::SLOW_ENTRY_MAX;
-use sixfold_protocol::{DATA_FRAGMENTS, InodeId, Instant, SET_SIZE, Version};
+use sixfold_protocol::{DATA_FRAGMENTS, InodeId, SET_SIZE, Version};
 use sixfold_store::WalRecord;
 
 use super::repair::{may_be_committed, whole};
@@ -21,56 +20,6 @@ use super::{Healer, Result, RetryReason, View};
 /// An inode counts as ruined once its repair has failed for this many of garbage collection's grace periods, although no
 /// server is missing or impaired. That is 20 s in an idle set.
 const RUINED_AFTER_GRACE_PERIODS: u32 = 8;
-
-/// The inodes on which the passes have been failing for no fault of any server.
-#[derive(Default)]
-pub(crate) struct Ruins(BTreeMap<InodeId, Suspect>);
-
-struct Suspect {
-    /// The newest version that a peer has committed.
-    committed: Version,
-    since: Instant,
-    is_ruined: bool,
-    /// Whether it has failed since a pass last finished.
-    has_failed_again: bool,
-}
-
-impl Ruins {
-    pub(super) fn has(&self, inode: InodeId) -> bool {
-        self.0.get(&inode).is_some_and(|suspect| suspect.is_ruined)
-    }
-
-    pub(super) fn iter(&self) -> impl Iterator<Item = InodeId> {
-        self.0.iter().filter(|(_, suspect)| suspect.is_ruined).map(|(inode, _)| *inode)
-    }
-
-    /// Forgets the inodes that have given a finished pass no trouble.
-    pub(super) fn note_pass(&mut self) {
-        self.0.retain(|_, suspect| std::mem::take(&mut suspect.has_failed_again));
-    }
-
-    /// Returns whether the inode counts as ruined now.
-    fn note_failure(&mut self, inode: InodeId, committed: Version, now: Instant, patience: Duration) -> bool {
-        let new = || Suspect { committed, since: now, is_ruined: false, has_failed_again: true };
-        let suspect = self.0.entry(inode).or_insert_with(new);
-        if suspect.committed != committed {
-            *suspect = new();
-        }
-        let is_ruined = suspect.is_ruined || now - suspect.since >= patience;
-        if is_ruined && !suspect.is_ruined {
-            tracing::error!(%inode, "the copies of this inode cannot be made to agree; healing goes on without it");
-        }
-        (suspect.is_ruined, suspect.has_failed_again) = (is_ruined, true);
-        is_ruined
-    }
-
-    /// A failure that a missing or impaired server may explain starts a suspect's time again. Returns whether the inode is known to be ruined.
-    fn note_excuse(&mut self, inode: InodeId) -> bool {
-        let Some(suspect) = self.0.remove(&inode).filter(|suspect| suspect.is_ruined) else { return false };
-        self.0.insert(inode, Suspect { has_failed_again: true, ..suspect });
-        true
-    }
-}
 
 impl Healer {
     /// Whether an entry is on two of four whole copies, of which `ours` may be one, and the other two stores were lost

@@ -27,7 +27,7 @@ impl ServerState {
         if peer.set() == self.peering.id().set() { self.note_eras(eras) } else { Ok(()) }
     }
 
-    fn note_eras(&mut self, eras: &Eras) -> Result<()> {
+    pub(super) fn note_eras(&mut self, eras: &Eras) -> Result<()> {
         let known = self.store.ledger().eras();
         let eras = known.joined_with(eras);
         match eras.newest > known.newest {

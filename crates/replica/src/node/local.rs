@@ -11,6 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use sixfold_protocol::admission::{Admission, Leftover, Testimony};
 use sixfold_protocol::audit::Bookmark;
 use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::id::Era;
 use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::ledger::LedgerPage;
@@ -20,6 +21,7 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::relay::{Finding, Offer, Question, Signed, Subject};
 use sixfold_protocol::salvage::{Plan, Step};
+use sixfold_protocol::snapshot::Eras;
 use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, SET_SIZE, ServerId, SetId, Version};
 use sixfold_store::{At, Deferred, Extents, InventoryRows, Read, Replica, Store, TombstoneBatch, WalRecord};
 
@@ -64,6 +66,11 @@ impl<'a> Local<'a> {
 
     pub(crate) fn gate(&self) -> &EraGate {
         &self.0.gate
+    }
+
+    /// Takes note of the era of a log entry that a peer has accepted.
+    pub(crate) fn note_era(&mut self, era: Era) -> Result<()> {
+        self.0.note_eras(&Eras { newest: era, ..Eras::default() })
     }
 
     // Reading.

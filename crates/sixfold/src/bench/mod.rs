@@ -72,7 +72,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let Args {
-        load,
+        mut load,
         cluster,
         without_fuse,
         volume,
@@ -84,6 +84,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         save,
         floor,
     } = args;
+    load.mounts = crate::lists::paths(&load.mounts);
     load.mounts.iter().try_for_each(|mount| trust::check_mount_point(mount))?;
     let read = |path: PathBuf| {
         trust::check_file(&path)?;

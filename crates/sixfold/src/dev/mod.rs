@@ -30,9 +30,9 @@ pub(crate) enum Command {
         /// Start each server that is not running, on whatever its data folder holds.
         #[arg(long, group = "nodes")]
         servers: bool,
-        /// Mount this client again.
-        #[arg(long, value_name = "I", group = "nodes")]
-        mount: Option<usize>,
+        /// Mount these clients again.
+        #[arg(long, value_name = "I", group = "nodes", value_delimiter = ',')]
+        mount: Vec<usize>,
     },
     /// Unmount and stop everything. The data is kept.
     Down {
@@ -61,7 +61,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             if servers {
                 say(format_args!("Servers started: {}.", cluster.start_servers()?));
             }
-            if let Some(index) = mount {
+            for index in mount {
                 say(format_args!("Mounted at {}.", cluster.remount(index)?.display()));
             }
             Ok(())

@@ -112,7 +112,13 @@ fn revoke(admin_dir: &mut AdminDir, name: &str, consent: Consent) -> Result<()> 
     // The name may have been given to a credential that this folder lacks. One whose file has been renamed goes by its new name.
     let mut credentials = admin_dir.recorded_as(name);
     admin_dir.principals()?.iter().for_each(|(_, it)| _ = credentials.remove(&it.credential));
-    if credentials.is_empty() || admin_dir.names()?.iter().any(|it| it == name) {
+    let is_here = admin_dir.names()?.iter().any(|it| it == name);
+    ensure!(
+        is_here || !credentials.is_empty(),
+        "no credential is called {name}; {} shows them",
+        command("credential list")
+    );
+    if is_here {
         let principal = admin_dir.credential(name)?.principal();
         if let Role::Server(server) = principal.role
             && admin_dir.volume().address(server).is_some()

@@ -96,8 +96,13 @@ fn looks_and_writes_keep_to_their_budgets() {
     let write = |file: &File| file.write_all_at(&line, 4000).unwrap();
     assert_eq!(cost(cluster, |dir| open(1, dir, "1"), |file| write(&file)), WRITE_AT_HOME, "occasional");
 
-    let lone = open(1, 0, "2");
-    assert_eq!(cost(cluster, |_| &lone, write), WRITE_UNDER_LOCK, "alone");
+    // Only a quick writer gets the lock, so no scrape comes between these writes.
+    let kept_writing = |dir| {
+        let file = open(1, dir, "2");
+        (0..11).for_each(|_| write(&file));
+        file
+    };
+    assert_eq!(cost(cluster, kept_writing, |file| write(&file)), WRITE_UNDER_LOCK, "alone");
 
     let [hot, elsewhere] = [1, 2].map(|mount| open(mount, 0, "3"));
     let others_turn = |_| {

@@ -38,6 +38,7 @@ fn servers_may_be_listed_with_commas() {
     place.tool("volume create a, b, c,d:1 , e f,").succeeded();
     assert!(place.tool("volume create a b c d:1 e f").succeeded().contains("Kept volume"));
     place.tool("volume add-set g, h, i").failed_with(&["a set has 6 servers, not 3"]);
+    place.tool("volume add-set g;h;i").failed_with(&["is not of the form HOST or HOST:PORT"]);
 }
 
 #[test]

@@ -112,7 +112,7 @@ fn bench_adds_a_round_trip_to_its_cluster_and_its_floor_and_slows_a_server() {
 }
 
 #[test]
-fn bench_runs_clients_without_fuse_on_its_own_cluster_and_on_a_running_one() {
+fn bench_loads_the_servers_without_fuse_on_its_own_cluster_and_on_a_running_one() {
     let place = Cluster::planned();
     let line = "bench peak --without-fuse --seconds 3 --clients 6 --library 160 --sets 1 --json --dir {}";
     let report: Value = serde_json::from_str(&sixfold(line, &[&place.dir]).succeeded()).unwrap();

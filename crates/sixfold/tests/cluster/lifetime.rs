@@ -6,7 +6,7 @@ use std::mem::MaybeUninit;
 use std::num::NonZero;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixDatagram;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -77,22 +77,24 @@ fn signal_servers(cluster: &Cluster, signal: Signal) {
     (0..SET_SIZE).for_each(|server| cluster.signal(Node::Server(server), signal));
 }
 
-/// Runs `work` while the mount's thread that reads the kernel's requests is stopped, and its others go on.
-fn with_requests_unread(cluster: &Cluster, work: impl FnOnce()) {
-    let threads =
-        fs::read_dir(format!("/proc/{}/task", cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero()));
-    let is_reader =
-        |thread: &DirEntry| fs::read(thread.path().join("comm")).is_ok_and(|it| it == b"fuser-0\n");
-    let reader = threads.unwrap().flatten().find(is_reader).unwrap().file_name();
-    let reader: i32 = reader.to_str().unwrap().parse().unwrap();
-    // SAFETY: none of these requests has an address, and no status is asked for.
-    let trace = |request| assert_eq!(unsafe { libc::ptrace(request, reader, 0_usize, 0_usize) }, 0);
-    trace(libc::PTRACE_SEIZE);
-    trace(libc::PTRACE_INTERRUPT);
-    // SAFETY: as above.
-    assert_eq!(unsafe { libc::waitpid(reader, std::ptr::null_mut(), libc::__WALL) }, reader);
+/// The folders in `/proc` of those of a process's threads that have this name.
+pub(crate) fn threads_named(process: Pid, name: &str) -> Vec<PathBuf> {
+    let threads = fs::read_dir(format!("/proc/{}/task", process.as_raw_nonzero())).unwrap();
+    let has_name = |it: &PathBuf| fs::read_to_string(it.join("comm")).is_ok_and(|it| it.trim() == name);
+    threads.flatten().map(|thread| thread.path()).filter(has_name).collect()
+}
+
+/// Runs `work` while the mount's thread that reads the kernel's requests is stopped, and its others go on. It may kill the mount.
+pub(crate) fn with_requests_unread(cluster: &Cluster, work: impl FnOnce()) {
+    let reader = &threads_named(cluster.pid(Node::Client(0)).unwrap(), "fuser-0")[0];
+    let reader: i32 = reader.file_name().unwrap().to_str().unwrap().parse().unwrap();
+    // SAFETY: none of these requests has an address.
+    let trace = |request| unsafe { libc::ptrace(request, reader, 0_usize, 0_usize) } == 0;
+    // SAFETY: no status is asked for.
+    let wait = || unsafe { libc::waitpid(reader, std::ptr::null_mut(), libc::__WALL) } == reader;
+    assert!(trace(libc::PTRACE_SEIZE) && trace(libc::PTRACE_INTERRUPT) && wait());
     work();
-    trace(libc::PTRACE_DETACH);
+    assert!(trace(libc::PTRACE_DETACH) || wait());
 }
 
 /// A mount that loses touch drops the pages that it has served, which waits for one that the kernel has just begun to read
@@ -132,7 +134,7 @@ fn catch_mount_waiting(cluster: &Cluster, reads_ahead: u64) -> Vec<JoinHandle<()
 }
 
 /// Whether all the threads of a process end within so many seconds.
-fn ends_within(process: &OwnedFd, seconds: i64) -> bool {
+pub(crate) fn ends_within(process: &OwnedFd, seconds: i64) -> bool {
     poll(&mut [PollFd::new(process, PollFlags::IN)], Some(&Timespec { tv_sec: seconds, tv_nsec: 0 })) == Ok(1)
 }
 

@@ -1,16 +1,19 @@
 //! A mount of the type `fuseblk` leaves no loop device behind, and no process waiting for its last request.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
 
 use rustix::fs::{major, minor, syncfs};
 use rustix::mount::{UnmountFlags, unmount};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
 
-use crate::lifetime::{children, mount_command, start_mount, stop_mount};
+use crate::lifetime::{
+    children, ends_within, mount_command, start_mount, stop_mount, threads_named, with_requests_unread,
+};
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually};
 
 /// Gives a test of whether the mount's loop device has been detached since. A mount of the type `fuse` has none.
@@ -59,6 +62,36 @@ fn a_mount_ends_when_it_is_killed_with_its_keeper_as_the_last_of_its_namespace()
         kill_process(process, signal).unwrap();
     }
     eventually("the mount ends", || mount.try_wait().unwrap().is_some());
+    eventually("its loop device is detached", is_detached);
+}
+
+/// As when a container ends just after `umount -l`.
+#[test]
+fn a_mount_ends_when_it_is_killed_with_its_keeper_while_its_pin_awaits_the_last_answer() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (top, mount) = (cluster.path(0, ""), cluster.pid(Node::Client(0)).unwrap());
+    let device = top.metadata().unwrap().dev();
+    if major(device) == 0 {
+        return;
+    }
+    let (process, is_detached) = (pidfd_open(mount, PidfdFlags::empty()).unwrap(), watch_device(&top));
+    let [keeper] = children(mount)[..] else { panic!("the mount has no child but its fd keeper") };
+    let abort = format!("/proc/{}/fd", keeper.as_raw_nonzero());
+    let is_abort = |link: &PathBuf| link.read_link().is_ok_and(|it| it.ends_with("abort"));
+    let abort = fs::read_dir(abort).unwrap().flatten().map(|it| it.path()).find(is_abort).unwrap();
+    let mut abort = File::options().write(true).open(abort).unwrap();
+    with_requests_unread(&cluster, || {
+        unmount(&top, UnmountFlags::DETACH).unwrap();
+        let waits = |thread: &PathBuf| {
+            fs::read_to_string(thread.join("stack")).is_ok_and(|stack| stack.contains("fuse_conn_destroy"))
+        };
+        eventually("the pin waits", || threads_named(mount, "pin").iter().any(waits));
+        _ = [keeper, mount].map(|it| kill_process(it, Signal::KILL));
+    });
+    let has_ended = ends_within(&process, 10);
+    // A pin that hangs would hold up every `sync` on this machine.
+    _ = abort.write(b"1");
+    assert!(has_ended, "the mount has waited for itself");
     eventually("its loop device is detached", is_detached);
 }
 

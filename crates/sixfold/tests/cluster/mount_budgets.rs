@@ -118,12 +118,12 @@ fn opens_ask_the_homes_only_for_what_they_need() {
     let reopen = |_| write(&open("quiet/hot", OFlags::RDWR));
     assert_eq!(median(forwarded, |_| write(&theirs), reopen), 1, "a write to a hot file");
 
-    // The name, the permissions, the check, the size for notices, and the bytes. The kernel asks twice for a replaced name.
+    // The name, the permissions, the size from which notices count, and the bytes.
     let publish = |_| {
         fs::write(there("draft"), "z").unwrap();
         fs::rename(there("draft"), there("busy/latest")).unwrap();
     };
-    assert!(median(forwarded, publish, |_| cat("busy/latest")) <= 6, "a file that has just been published");
+    assert!(median(forwarded, publish, |_| cat("busy/latest")) <= 4, "a file that has just been published");
 
     // The kernel has an older file under the name, and so asks twice.
     let prepare = |sample| {

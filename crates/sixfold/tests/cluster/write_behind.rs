@@ -167,6 +167,23 @@ fn a_paused_mount_reports_what_it_has_lost_and_overwrites_nothing() {
     assert!(has_lost);
 }
 
+#[test]
+fn a_quota_refuses_the_next_write_and_loses_none_that_has_returned() {
+    let cluster = cluster();
+    fs::create_dir(cluster.path(0, "show")).unwrap();
+    sixfold("quota --bytes 4MiB {}", &[&cluster.path(0, "show")]).succeeded();
+    let (mut file, mut data) = warm_file(&cluster.path(0, "show/frame"), 0);
+    assert!(returns_early(&cluster, &file));
+    data.extend(b"early");
+    let refusal = (2..100_000).find_map(|seed| {
+        let chunk = noise(seed, CALL);
+        file.write_all(&chunk).map(|()| data.extend(chunk)).err()
+    });
+    assert_eq!(refusal.and_then(|error| error.raw_os_error()), Some(libc::EDQUOT));
+    file.sync_all().unwrap();
+    assert!(data.len() > (4 << 20) - 2 * CALL && fs::read(cluster.path(1, "show/frame")).unwrap() == data);
+}
+
 /// One machine makes bursts of random writes, with a change or a look of another kind after each.
 #[test]
 fn a_file_that_is_written_in_bursts_matches_a_model_while_a_server_dies() {

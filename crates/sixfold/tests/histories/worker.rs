@@ -36,7 +36,7 @@ pub(crate) struct Identity {
     pub(crate) caller: Caller,
     pub(crate) top: PathBuf,
     /// A file to lock around each call on attributes or bytes, which a local file system does not make atomic.
-    pub(crate) turnstile: Option<PathBuf>,
+    pub(crate) mutex: Option<PathBuf>,
     /// How many equal bytes of a real file stand for each byte of the model's.
     pub(crate) scale: usize,
 }
@@ -130,7 +130,7 @@ struct Descriptor {
 
 struct Worker {
     caller: Caller,
-    turnstile: Option<File>,
+    mutex: Option<File>,
     scale: usize,
     slots: [Option<Descriptor>; SLOTS.len()],
     opens: u32,
@@ -142,10 +142,10 @@ struct Worker {
 }
 
 impl Worker {
-    fn new(Identity { caller, top, turnstile, scale }: Identity) -> Self {
-        let turnstile = turnstile.map(|path| File::open(path).unwrap());
+    fn new(Identity { caller, top, mutex, scale }: Identity) -> Self {
+        let mutex = mutex.map(|path| File::open(path).unwrap());
         let (slots, numbers, records) = Default::default();
-        let mut worker = Self { caller, turnstile, scale, slots, opens: 0, numbers, child: None, records };
+        let mut worker = Self { caller, mutex, scale, slots, opens: 0, numbers, child: None, records };
         worker.keep(File::open(top).unwrap().into(), Access::Read, TOP, 0).unwrap();
         rustix::process::umask(Mode::empty());
         if rustix::process::geteuid().is_root() {
@@ -211,14 +211,14 @@ impl Worker {
         let Some(used) = Option::filter(used, |_| self.suits(&call)) else { return false };
         let (held, opened) = (self.descriptions(), self.open_time_for(&call));
 
-        let turnstile = self.turnstile.take_if(|_| needs_turnstile(&call));
+        let mutex = self.mutex.take_if(|_| must_run_alone(&call));
         let start = now();
-        turnstile.iter().for_each(|file| file.lock().unwrap());
+        mutex.iter().for_each(|file| file.lock().unwrap());
         let outcome =
             self.perform(&call, start).unwrap_or_else(|errno| Outcome::Failed(errno.raw_os_error()));
         let end = now();
-        if let Some(file) = turnstile {
-            self.turnstile.insert(file).unlock().unwrap();
+        if let Some(file) = mutex {
+            self.mutex.insert(file).unlock().unwrap();
         }
 
         let still_held = self.descriptions();
@@ -468,7 +468,7 @@ impl Worker {
     }
 }
 
-fn needs_turnstile(call: &Call) -> bool {
+fn must_run_alone(call: &Call) -> bool {
     use Call::*;
     matches!(call, Stat(_) | Lstat(_) | Chmod(..) | Chown(..) | Chgrp(..) | Open(_, _, Opening::Truncate, _))
         || matches!(call, Truncate(..) | Pwrite(..) | Append(_) | Pread(_) | PreadByte(..))

@@ -17,9 +17,9 @@ use super::folder_bay::{folder_of, new_label};
 use super::{Batch, Disk, FileName, FolderBay, FolderDisk, Label, tree};
 use crate::checkpoint::Mark;
 use crate::error::{Result, StoreError};
-use crate::extent_store::numbered_segments;
 use crate::format::{self, row};
 use crate::segments::SegmentRow;
+use crate::span::numbered_segments;
 use crate::storage::Storage;
 use crate::{Identity, Options, Store};
 

@@ -100,7 +100,8 @@ impl LsmIndex {
         let sequence = SequenceNumberCounter::default();
         let tree = Config::new(folder, sequence.clone(), SequenceNumberCounter::default())
             .with_shared_fs(fs)
-            .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
+            // The store caches the rows that it needs again. Here they would outlast their files, and take thrice what they count for.
+            .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES).with_row_cache(false)))
             // With block indexes and filters in parts that share the cache, memory does not grow with the index.
             .index_block_partitioning_policy(PinningPolicy::all(true))
             .filter_block_partitioning_policy(PinningPolicy::all(true))

@@ -8,8 +8,7 @@ use super::Drive;
 use super::mover::Move;
 use crate::disk::{Bay, Found, Label};
 use crate::error::Result;
-use crate::extent_store::numbered_segments;
-use crate::span::Dead;
+use crate::span::{Dead, numbered_segments};
 use crate::storage::Storage;
 
 pub(crate) struct BayJob {

@@ -15,13 +15,14 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use sixfold_protocol::{FRAGMENT, InodeId, Instant};
 
+use super::moved::{Keys, Moved};
 use crate::disk::{BLOCK, Bay, Cache, DriveId, Label};
 use crate::error::Result;
-use crate::extent_store::{Pack, SEGMENT};
+use crate::extent_store::Pack;
 use crate::format::row;
 use crate::kept;
 use crate::reclaim::ReadGuard;
-use crate::span::{STRIDE, Span, joined};
+use crate::span::{SEGMENT, STRIDE, Span, joined};
 use crate::storage::Storage;
 use crate::{Options, read};
 
@@ -30,9 +31,6 @@ pub(super) const SEARCHED_ROWS_MAX: usize = 20_000;
 const PIECES_MAX: usize = 16;
 /// If more ranges than this wait, one search of all rows replaces them.
 const WAITING_RANGES_MAX: usize = 1 << 17;
-
-/// Ranges of the index's keys.
-pub(crate) type Keys = VecDeque<Range<Vec<u8>>>;
 
 /// How short of room the flash is.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,13 +71,6 @@ pub(super) struct Piece {
     pub bytes: u64,
     /// Some of it is on a drive already.
     pub leaves_drive: bool,
-}
-
-/// A row whose fragments are synced at a second place.
-pub(crate) struct Moved {
-    pub key: Bytes,
-    pub old: Span,
-    pub new: Span,
 }
 
 /// A job that looks for pieces.

@@ -8,8 +8,7 @@ use sixfold_protocol::InodeId;
 
 use crate::disk::{BLOCK, Cache};
 use crate::error::Result;
-use crate::extent_store::SEGMENT;
-use crate::span::Span;
+use crate::span::{SEGMENT, Span};
 use crate::storage::Storage;
 
 /// A shorter read is no part of a stream.

@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 
-use super::FIRST_SEGMENT;
 use crate::disk::{AWAY, Bay, Blocks, Cache, DriveId, Label};
-use crate::extent_store::{SEGMENT, numbered_segments};
-use crate::span::Span;
+use crate::span::{SEGMENT, Span, numbered_segments};
+
+/// The mover numbers its segments from here, far beyond any that flash will reach.
+pub(super) const FIRST_SEGMENT: u64 = 1 << 32;
 
 /// A segment is listed from before its first write until no read can want it any more.
 #[derive(Default)]

@@ -214,6 +214,12 @@ fn in_one_bucket(kind: Kind, bucket: u16) -> Range<Vec<u8>> {
     key(kind, &bucket.to_be_bytes())..key(kind, &(bucket + 1).to_be_bytes())
 }
 
+/// The part with this `number`, of so many even `parts` that together have all rows of a kind which sorts by bucket.
+pub(crate) fn share(kind: Kind, number: usize, parts: usize) -> Range<Vec<u8>> {
+    let start = |number| key(kind, &((BUCKETS * number / parts) as u16).to_be_bytes());
+    start(number)..start(number + 1)
+}
+
 /// Each bucket's range of each of those kinds.
 pub(crate) fn buckets() -> impl Iterator<Item = (u16, Range<Vec<u8>>)> {
     BY_BUCKET

@@ -1,5 +1,6 @@
 //! Fragments move to drives, and no drive's fault costs more than what was on it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use sixfold_protocol::drive::DriveState;
 use sixfold_protocol::entry::{Change, Extent, FragmentRange};
 use sixfold_protocol::id::Era;
 use sixfold_protocol::metadata::{Life, Metadata};
-use sixfold_protocol::{FRAGMENT, InodeId, Instant, STRIPE, ServerId};
+use sixfold_protocol::{FRAGMENT, InodeId, Instant, STRIPE, ServerId, SetId};
 use sixfold_store::{
     At, FolderBay, FolderDisk, Identity, Options, Patch, Standing, Store, WalRecord, convert_to_drive,
 };
@@ -287,9 +288,49 @@ fn a_drive_that_is_drained_or_fails_a_write_is_emptied_without_any_peer() {
         write_file(&mut rig.store, OTHER, 0..STRIPES);
         assert_eq!(rig.rebuild() + rig.rebuild(), 0);
         assert_eq!((rig.states()[0], rig.store.drives()[0].held_bytes, rig.on_flash()), (state, 0, 0));
-        rig.bays[0].swap(None);
+        rig.bays[0].swap(Some(MemoryDrive::new(IDENTITY, 9)));
+        rig.bays[0].set_fault(None);
+        rig.pass(3);
+        assert_eq!(rig.states(), [DriveState::Working; 3]);
         rig.assert_whole();
     }
+}
+
+#[test]
+fn a_drain_begins_at_once_and_is_saved_although_the_store_is_never_quiet() {
+    let mut rig = Rig::filled(3);
+    rig.restart();
+    rig.pass(1);
+    rig.bays[0].set_draining(true);
+    for _ in 0..6 {
+        write_file(&mut rig.store, OTHER, 0..1);
+        rig.pass(1);
+    }
+    assert_eq!(rig.store.drives()[0].held_bytes, 0);
+    rig.assert_whole();
+}
+
+#[test]
+fn a_store_that_has_lost_data_reads_its_drives_side_by_side_and_finds_all_that_is_bad() {
+    let (mut rig, files) =
+        (Rig::new(4), Vec::from_iter((1..200).map(|it| InodeId::new(it, SetId(0), false))));
+    files.iter().for_each(|file| write_file(&mut rig.store, *file, 0..64));
+    rig.pass(60);
+    assert_eq!(rig.on_flash(), 0);
+    rig.bays.iter().for_each(|bay| bay.set_fault(Some(DriveFault::FailsReads)));
+    rig.store.distrust_fragments();
+    rig.store.verify_more();
+    let jobs = Vec::from_iter(std::iter::from_fn(|| rig.store.poll_job()));
+    assert_eq!(jobs.len(), 12);
+    for job in jobs {
+        rig.store.handle_repaired();
+        assert!(rig.store.is_unverified());
+        rig.store.handle_done(job.run()).unwrap();
+    }
+    let bad = BTreeSet::from_iter(std::iter::from_fn(|| rig.store.poll_damaged()).map(|it| it.0));
+    assert_eq!(bad, files.into_iter().collect());
+    rig.store.handle_repaired();
+    assert!(!rig.store.is_unverified());
 }
 
 #[test]

@@ -442,6 +442,29 @@ fn a_full_disk_keeps_a_reserve_for_deleting() {
     assert!(store.space().free_bytes > 12 << 20);
 }
 
+/// A small fragment takes room in the WAL and again in the extent store, and no tick measures either.
+#[test]
+fn all_that_a_store_takes_in_one_burst_fits_its_disk() {
+    for (mib, is_synced) in [(16, false), (16, true), (64, false), (64, true)] {
+        let (disk, mut now, mut seq) = (MemoryDisk::new(), Instant(0), 0);
+        disk.set_capacity(mib << 20);
+        let mut store = open_with(disk.clone(), Options::default());
+        while store.has_room() {
+            seq += 1;
+            store.log(FILE, WalRecord::Learn(write(seq, seq * 16..seq * 16 + 16))).unwrap();
+            if is_synced {
+                run_jobs(&mut store);
+            }
+        }
+        run_jobs(&mut store);
+        rest(&mut store, &mut now);
+        assert!(store.position(FILE).is_none() && disk.space().unwrap().free_bytes > 0, "{mib} MiB");
+        sync(&mut store, FILE, delete(seq + 1));
+        rest(&mut store, &mut now);
+        assert!(store.space().free_bytes > (mib << 20) / 4, "{mib} MiB: {:?}", store.space());
+    }
+}
+
 #[test]
 fn a_write_that_finds_the_disk_full_waits_for_room() {
     let (disk, mut store, mut now) = new();

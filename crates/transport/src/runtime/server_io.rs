@@ -23,9 +23,9 @@ use std::sync::Arc;
 
 use sixfold_machine::{Instant, Machine};
 
-use super::Runtime;
 use super::node::OnAdopt;
-use crate::io_station::FIRST_IO_STATION;
+use super::{DELEGATES_REQUESTS_MAX, Runtime};
+use crate::crew::FIRST_IO_STATION;
 use crate::io_stations::IoStations;
 use crate::loopback::{Loopback, Side};
 use crate::policy::{Action, Event};
@@ -117,7 +117,15 @@ impl<M: Machine<P::Messages> + 'static, P: Policy> Runtime<M, P> {
     fn serve_callers(&self, index: usize, ready: &Ready, is_for_delegate: fn(&Event<P>) -> bool) -> bool {
         self.0.io_stations.serve(index, ready, |mut events, bytes, announced| {
             if let Some(delegate) = &self.0.delegate {
-                delegate.feed(events.extract_if(.., |event| is_for_delegate(event)).collect(), bytes, None);
+                let parts = events.len().div_ceil(DELEGATES_REQUESTS_MAX);
+                let mut wanted = events.extract_if(.., |event| is_for_delegate(event)).peekable();
+                while wanted.peek().is_some() {
+                    delegate.feed(
+                        wanted.by_ref().take(DELEGATES_REQUESTS_MAX).collect(),
+                        bytes / parts,
+                        None,
+                    );
+                }
             }
             self.feed(events, bytes, announced);
         })

@@ -15,7 +15,7 @@ const LEAD_MAX: u8 = 4;
 
 impl Names {
     pub(super) fn client_steps(&self, state: &State, client: usize, next: &mut Next<State>) {
-        let Client { stage, awaits, awaits_hold, .. } = state.clients[client];
+        let Client { stage, awaits, awaits_earmark, .. } = state.clients[client];
         match (stage, self.programs[client].hints) {
             (Stage::NotCalled, _) if !self.may_call(state, client) => {}
             (Stage::NotCalled, Some(hints)) => {
@@ -25,7 +25,7 @@ impl Names {
             }
             (Stage::NotCalled, None) => self.look_up(state, client, None, next),
             (Stage::Retrying(refusal), _)
-                if awaits.is_none() && awaits_hold.is_none() || self.has(Flaw::RetriesAtOnce) =>
+                if awaits.is_none() && awaits_earmark.is_none() || self.has(Flaw::RetriesAtOnce) =>
             {
                 self.look_up(state, client, refusal, next)
             }
@@ -84,7 +84,7 @@ impl Names {
         }
         let this = &mut state.clients[client];
         this.allowed = this.allowed.union(state.truth.outcomes(self.call(client)));
-        (this.looked_up, this.awaits, this.awaits_hold) = ((!are_hints).then_some(entries), None, None);
+        (this.looked_up, this.awaits, this.awaits_earmark) = ((!are_hints).then_some(entries), None, None);
         match plan {
             Ok(attempt) => {
                 (this.stage, this.attempt) = (Stage::Voting, attempt);
@@ -439,11 +439,11 @@ impl Names {
         let this = &mut state.clients[client];
         this.shuns_queue |= refusal != Refusal::Conflict && this.attempt.queueing != Queueing::Never;
         let looks_up = self.call(client).arrival(client).is_none();
-        if self.programs[client].holds && refusal != Refusal::Conflict {
+        if self.programs[client].earmarks && refusal != Refusal::Conflict {
             let this = &mut state.clients[client];
-            this.awaits_hold = None;
+            this.awaits_earmark = None;
             let attempts = this.attempts;
-            state.set_hold(client, Some(attempts));
+            state.set_earmark(client, Some(attempts));
         }
         match (refusal, state.clients[client].looked_up) {
             (Refusal::Outdated, _) if !looks_up => self.fail(state, client, Outcome::Exists),

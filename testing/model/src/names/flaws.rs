@@ -57,7 +57,7 @@ pub enum Flaw {
     HeedsClosedErrand,
     /// A home that does not know what came of its deciding vote drops its intents.
     ErrandGoesOnInDoubt,
-    /// An errand takes its place first, and asks its source afterwards.
+    /// An errand takes its place first, and keeps it however long its source takes to vote.
     QueuesBeforeSourceVotes,
     /// An errand asks the directory only once the one ahead of it has its answer.
     AwaitsOutcomeAhead,
@@ -87,10 +87,10 @@ pub enum Flaw {
     OnePathIsEnough,
     /// Rule 11: a mover fails if its walk comes to a directory that has been removed.
     RemovedAncestorIsAnError,
-    /// Rule 12: a hold refuses every other call's votes, whatever the ranks.
-    HoldRefusesAnyRank,
-    /// Rule 12: a vote waits for a hold that outranks it, with its own intents in place.
-    VoteWaitsForHold,
+    /// Rule 12: an earmark refuses every other call's votes, whatever the ranks.
+    EarmarkRefusesAnyRank,
+    /// Rule 12: a vote waits for an earmark that outranks it, with its own intents in place.
+    VoteWaitsForEarmark,
     /// A link's vote does not wait for an intent to take a link away.
     LinkPassesLostLink,
     /// A victim's vote does not wait for an intent to add a link.

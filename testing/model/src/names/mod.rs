@@ -74,8 +74,8 @@ pub struct Program {
     pub is_afresh: bool,
     /// It never has two deciders, like a client that releases each lock after one operation.
     pub decides_alone: bool,
-    /// It holds its names once an attempt has been outdated, without waiting for a second.
-    pub holds: bool,
+    /// It earmarks its names once an attempt has been outdated, without waiting for a second.
+    pub earmarks: bool,
     /// During its walk to the root it may reach only four servers, and so be unable to resolve an intent.
     pub walks_with_four: bool,
 }
@@ -88,7 +88,7 @@ impl From<Call> for Program {
             home: None,
             is_afresh: false,
             decides_alone: false,
-            holds: false,
+            earmarks: false,
             walks_with_four: false,
         }
     }
@@ -99,7 +99,7 @@ impl fmt::Debug for Program {
         write!(f, "{:?}{}", self.call, if self.decides_alone { " with one decider" } else { "" })?;
         write!(f, "{}", if self.is_afresh { " afresh" } else { "" })?;
         self.home.map_or(Ok(()), |home| write!(f, " at home {home}"))?;
-        write!(f, "{}", if self.holds { " with holds" } else { "" })?;
+        write!(f, "{}", if self.earmarks { " with earmarks" } else { "" })?;
         write!(f, "{}", if self.walks_with_four { " with four servers" } else { "" })?;
         self.hints.map_or(Ok(()), |hints| write!(f, " by the hints {hints:?}"))
     }
@@ -221,8 +221,8 @@ impl Names {
                 Stage::Returned | Stage::Dead => {
                     (this.allowed, this.looked_up, this.awaits) = (Set::default(), None, None);
                     this.attempts *= u8::from(this.attempt.has_remains());
-                    (this.awaits_hold, this.shuns_queue) = (None, false);
-                    state.set_hold(client, None);
+                    (this.awaits_earmark, this.shuns_queue) = (None, false);
+                    state.set_earmark(client, None);
                 }
                 _ => this.allowed = this.allowed.union(state.truth.outcomes(self.call(client))),
             }

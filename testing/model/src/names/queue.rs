@@ -1,4 +1,6 @@
 //! The queue that a home keeps in its memory for each name, so that replaces and unlinks learn their victims in advance.
+//!
+//! A place counts here only once its source has voted. Until then it holds others up for a bounded time, which is a mere delay.
 
 use super::client::add_edit;
 use super::state::{At, Attempt, Ballot, CLIENTS, DIRECTORY, Edit, PARTS, Queueing, Refusal, Stage, State};

@@ -152,15 +152,16 @@ pub fn unusual() -> Vec<Program> {
     ]
 }
 
-/// Calls that hold their names after a wrong hint, and calls that meet those holds.
-pub fn with_holds() -> Vec<Program> {
-    let holding = |call, found, moved| Program { holds: true, ..hinted(call, Some(found), Some(moved)) };
+/// Calls that earmark their names after a wrong hint, and calls that meet those earmarks.
+pub fn with_earmarks() -> Vec<Program> {
+    let earmarking =
+        |call, found, moved| Program { earmarks: true, ..hinted(call, Some(found), Some(moved)) };
     vec![
-        holding(Exchange(b(P), b(Q)), H, F),
-        holding(Exchange(b(Q), b(P)), F, H),
-        holding(Exchange(a(P), b(P)), G, I),
-        holding(Rename(b(P), b(Q)), H, I),
-        holding(Exchange(b(P), a(R)), S, F),
+        earmarking(Exchange(b(P), b(Q)), H, F),
+        earmarking(Exchange(b(Q), b(P)), F, H),
+        earmarking(Exchange(a(P), b(P)), G, I),
+        earmarking(Rename(b(P), b(Q)), H, I),
+        earmarking(Exchange(b(P), a(R)), S, F),
         Rename(b(Q), b(P)).into(),
         errand(Rename(c(P), b(P))),
         errand(Unlink(b(P))),
@@ -169,7 +170,7 @@ pub fn with_holds() -> Vec<Program> {
     ]
 }
 
-/// All of the above, except for the calls that hold names.
+/// All of the above, except for the calls that earmark names.
 pub fn every_program() -> Vec<Program> {
     [on_files(), on_directories(), on_a_popular_name(), unusual()].concat()
 }

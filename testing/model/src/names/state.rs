@@ -231,10 +231,10 @@ pub(super) struct Client {
     pub(super) looked_up: Option<[Option<Id>; 2]>,
     /// The client and the part of an intent that has refused it. That intent must go before the next attempt.
     pub(super) awaits: Option<(u8, u8)>,
-    /// If it holds its names, the count of attempts that the holds rank by.
-    pub(super) hold: Option<u8>,
-    /// The client whose hold has refused it. That hold must go before the next attempt.
-    pub(super) awaits_hold: Option<u8>,
+    /// If it earmarks its names, the count of attempts that the earmarks rank by.
+    pub(super) earmark: Option<u8>,
+    /// The client whose earmark has refused it. That earmark must go before the next attempt.
+    pub(super) awaits_earmark: Option<u8>,
     /// It has found no use in a place.
     pub(super) shuns_queue: bool,
     /// If a home runs the call, how things stand between the mount and the directory.
@@ -310,11 +310,11 @@ impl State {
         all.filter(move |part| part.inode == id)
     }
 
-    /// Drops a client's holds, and lays new ones if there is a rank for them.
-    pub(super) fn set_hold(&mut self, client: usize, hold: Option<u8>) {
-        self.clients[client].hold = hold;
+    /// Drops a client's earmarks, and lays new ones if there is a rank for them.
+    pub(super) fn set_earmark(&mut self, client: usize, earmark: Option<u8>) {
+        self.clients[client].earmark = earmark;
         for other in &mut self.clients {
-            other.awaits_hold.take_if(|it| usize::from(*it) == client);
+            other.awaits_earmark.take_if(|it| usize::from(*it) == client);
         }
     }
 

@@ -14,8 +14,8 @@ pub(super) enum Stop {
     Waits,
     /// The client must wait for this intent to go, and then try again.
     Outranked(At),
-    /// It must wait for this client's hold to go, and then try again.
-    Held(usize),
+    /// It must wait for this client's earmark to go, and then try again.
+    Earmarked(usize),
     Refused(Refusal),
 }
 
@@ -51,7 +51,7 @@ impl Names {
             return Err(Stop::Refused(Refusal::Conflict));
         }
         let in_the_way = |laid| part.edits().any(|edit| self.conflicts(edit, laid, part.inode));
-        self.give_way_to_holds(state, client, part)?;
+        self.give_way_to_earmarks(state, client, part)?;
         self.wait_by_rank(state, client, part.inode, part.waits, in_the_way)?;
         if state.is_held(part.inode, Edit::is_birth) {
             return Err(Stop::Waits);
@@ -102,19 +102,19 @@ impl Names {
     }
 
     /// Rule 12.
-    fn give_way_to_holds(&self, state: &State, client: usize, part: &Part) -> Result<(), Stop> {
+    fn give_way_to_earmarks(&self, state: &State, client: usize, part: &Part) -> Result<(), Stop> {
         let is_set = |Name(id, name)| id == part.inode && part.edits().any(|edit| edit.name() == Some(name));
         let is_in_the_way = |&other: &usize| {
-            let outranks = |hold| match self.has(Flaw::HoldRefusesAnyRank) {
+            let outranks = |earmark| match self.has(Flaw::EarmarkRefusesAnyRank) {
                 true => other != client,
-                false => (hold, other) > rank_of_call(state, client),
+                false => (earmark, other) > rank_of_call(state, client),
             };
-            state.clients[other].hold.is_some_and(outranks)
+            state.clients[other].earmark.is_some_and(outranks)
                 && self.call(other).names().into_iter().flatten().any(is_set)
         };
         match (0..CLIENTS).find(is_in_the_way) {
-            Some(_) if self.has(Flaw::VoteWaitsForHold) => Err(Stop::Waits),
-            holder => holder.map_or(Ok(()), |holder| Err(Stop::Held(holder))),
+            Some(_) if self.has(Flaw::VoteWaitsForEarmark) => Err(Stop::Waits),
+            holder => holder.map_or(Ok(()), |holder| Err(Stop::Earmarked(holder))),
         }
     }
 
@@ -232,7 +232,7 @@ impl State {
         match stop {
             Stop::Refused(refusal) => return refusal,
             Stop::Outranked((other, part)) => self.clients[client].awaits = Some((other as u8, part as u8)),
-            Stop::Held(other) => self.clients[client].awaits_hold = Some(other as u8),
+            Stop::Earmarked(other) => self.clients[client].awaits_earmark = Some(other as u8),
             Stop::Waits => unreachable!("a wait is not a step"),
         }
         Refusal::Conflict

@@ -48,7 +48,6 @@ fn a_quick_restart_of_all_servers_under_600_clients_fails_no_call() {
 }
 
 #[test]
-#[ignore = "known issue: crowd-of-hellos"]
 fn a_restart_under_clients_whose_pings_take_most_of_the_servers_time_fails_no_call() {
     restart_all_servers_under_600_clients(MILLISECOND / 2);
 }

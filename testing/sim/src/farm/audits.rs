@@ -3,7 +3,7 @@
 use std::sync::mpsc::{Receiver, channel};
 
 use sixfold_disk::Snapshot;
-use sixfold_fs::inode::Kind;
+use sixfold_fs::inode::{Decider, Intent, Kind, Role};
 use sixfold_fs::ops::{self, Op};
 use sixfold_fs::{Client, Error, Locking, Rename, Result, tree};
 use sixfold_protocol::message::{InodeRequest, Request};
@@ -12,8 +12,8 @@ use sixfold_protocol::{InodeId, OpId, SET_SIZE, SetId};
 use super::restores::{names, servers_of, wander};
 use crate::Verdict;
 use crate::dice::Dice;
-use crate::harness::{Farm, LINE, MILLISECOND, SECOND, both_ways, create, on_cases};
-use crate::world::{Frozen, NodeId, Stop, TrueTime};
+use crate::harness::{Farm, LINE, MILLISECOND, SECOND, both_ways, create, home_of, on_cases};
+use crate::world::{Flaw, Frozen, NodeId, Stop, TrueTime};
 
 /// An inode of the first set, which is about to move from a directory there to one on the second.
 struct Scene {
@@ -546,6 +546,21 @@ fn a_new_mount_is_served_within_a_second_whatever_has_become_of_the_other_set() 
     });
 }
 
+/// A server answers a first ping at once, but says welcome only after its audit. The home's comes last.
+#[test]
+fn a_new_mount_waits_for_its_homes_welcome_and_moves_no_lock() {
+    on_cases(16, |seed| {
+        let mut farm = Farm::of_sets(seed, 2);
+        let (file, writer) = (farm.make_file(), farm.mount());
+        farm.world.network.set_flaw(home_of(file), Some(Flaw::Delay(2 * MILLISECOND)));
+        let append = move |client: Client| async move { client.append(file, LINE).await };
+        farm.call(writer, append);
+        let (before, mount) = (farm.of_homes().handoffs, farm.idle_mount());
+        farm.call(mount, append);
+        (farm.of_homes().handoffs == before).then_some(()).ok_or("the home has lost its lock".into())
+    });
+}
+
 #[test]
 #[ignore = "known issue: revert-in-an-outage"]
 fn a_set_that_is_reverted_and_hears_no_other_shows_no_old_name() {
@@ -594,4 +609,24 @@ fn a_set_that_is_reverted_shows_no_old_name_although_its_dead_links_look_open() 
         let mount = scene.farm.mount();
         scene.check_shows_only_new_name(mount)
     });
+}
+
+/// The vote is of an attempt that its mount has given up, and arrives after that mount's next move.
+#[test]
+#[ignore = "known issue: needless-mend"]
+fn a_late_vote_of_a_dead_mount_has_no_sound_set_mended() {
+    let mut scene = Scene::new(TrueTime::default(), 0, Kind::File);
+    let (old, new, mover) = (scene.old, scene.new, scene.mover);
+    scene.farm.call(mover, async move |client| {
+        let (tx, time) = (client.new_id(), client.wall());
+        client.rename(old, "it".into(), new, "it".into(), Rename::Replace).await?;
+        let edits = vec![ops::SetName { name: "late".into(), from: None, to: None }.into()];
+        let deciders = vec![Decider { inode: new, role: Role::Directory, seen: 0 }];
+        let intent =
+            Intent { tx, slot: 0, rank: 1, deciders, edits, time, mtime: None, patience_ms: 0, host: None };
+        client.apply(old, ops::Vote::new(intent)).await
+    });
+    scene.farm.world.stop(mover, Stop::Crash);
+    scene.farm.pass(30 * SECOND);
+    assert_eq!(scene.count_mends(), 0, "a sound set was mended");
 }

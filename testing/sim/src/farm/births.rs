@@ -1,9 +1,10 @@
-//! The short cut of a new file: its creator keeps a lease from the birth on.
+//! The short cuts of a new file: its lock is taken ahead, and its creator keeps a lease from the birth on.
 
 use std::sync::mpsc;
 
 use futures::StreamExt;
-use sixfold_fs::ops::{Resolve, SetAttrs};
+use sixfold_fs::identity::{Identity, Privileges};
+use sixfold_fs::ops::{Resolve, SetAttrs, Write};
 use sixfold_fs::{NewInode, News, Reference};
 use sixfold_protocol::reference::Flags;
 
@@ -66,6 +67,38 @@ fn a_creator_does_not_read_its_copy_once_another_has_seen_its_write() {
     });
 }
 
+#[test]
+fn a_creator_knows_the_mode_of_what_it_has_written_until_anybody_changes_that() {
+    let mode = |file| async move |client: Client| Ok(client.permissions(file).await?.mode);
+    for (made_with, is_by_other) in [(PLAIN, false), (PLAIN, true), (0o4755, false)] {
+        let (mut farm, [creator, other]) = warm_farm(0);
+        let new = NewInode { mode: made_with, ..new(Kind::File) };
+        let file = farm.create(creator, ROOT, "file", new);
+        farm.pass(PROMPT);
+        // The answer would bring a new lease.
+        farm.world.network.block(&[(home_of(file), creator)]);
+        let forwarded = farm.client(creator).stats().log.forwarded;
+        let write = Write { offset: None, data: LINE, drop_set_id: true };
+        let user = Identity { uid: 7, gid: 7, privileges: Privileges::Known(Default::default()) };
+        let _unanswered =
+            farm.begin(creator, async move |client| client.acting_as(user).write_with(file, write).await);
+        farm.pass(20 * MILLISECOND);
+        if made_with != PLAIN {
+            assert_eq!(farm.call(other, mode(file)).0, 0o755);
+            assert_eq!(farm.call(creator, mode(file)).0, 0o755);
+            continue;
+        }
+        assert_eq!(farm.call(creator, mode(file)).0, PLAIN);
+        assert_eq!(farm.client(creator).stats().log.forwarded, forwarded + 1);
+        let (changer, private) = (
+            if is_by_other { other } else { creator },
+            SetAttrs { mode: Some(0o600), ..SetAttrs::default() },
+        );
+        farm.call(changer, async move |client| client.set_attrs(file, private).await);
+        assert_eq!(farm.call(creator, mode(file)).0, 0o600);
+    }
+}
+
 /// The write and the lease cross on the network, and the home gets the write together with the resolve.
 #[test]
 fn a_resolve_keeps_no_copy_that_lacks_an_earlier_write() {
@@ -123,6 +156,20 @@ fn a_creator_that_takes_the_lock_from_a_dead_home_builds_on_the_log_and_not_on_i
         farm.call(creator, async move |client| client.set_attrs(link, given_away).await);
         assert_eq!(farm.call(other, async move |client| client.read_link(link).await).0, LINE);
     }
+}
+
+#[test]
+fn a_create_does_without_a_lock_that_was_taken_ahead_and_lost() {
+    on_cases(8, |seed| {
+        let (mut farm, [creator, other]) = warm_farm(seed);
+        farm.create(creator, ROOT, "second", new(Kind::File));
+        farm.pass(SECOND);
+        farm.world.stop(home_of(ROOT), if seed % 2 == 0 { Stop::Crash } else { Stop::PowerCut });
+        let (file, took) =
+            farm.call(creator, async |client| create(&client, ROOT, "third", Kind::File).await);
+        assert_eq!(farm.call(other, async |client| client.lookup(ROOT, "third".into()).await).0.0, file);
+        (took < SECOND).then_some(()).ok_or(format!("the create took {took:?}"))
+    });
 }
 
 #[test]

@@ -86,7 +86,7 @@ fn a_change_happens_once_whenever_its_home_is_lost() {
 /// Rule 14, for a mount that may have had its answer from the reply cache.
 #[test]
 fn a_move_across_sets_whose_home_has_died_shows_without_its_decider() {
-    on_cases(MOMENTS, |moment| {
+    on_cases(MOMENTS + 1, |moment| {
         let mut farm = Farm::of_sets(moment, 2);
         let ((source, moved), (dir, _)) = farm.make(async |client| {
             Ok((
@@ -104,7 +104,18 @@ fn a_move_across_sets_whose_home_has_died_shows_without_its_decider() {
         let call = farm.start(mount, async move |client| {
             client.rename(source, NAME, dir, "new".into(), Rename::Replace).await
         });
-        farm.pass(MOMENT * moment as u32);
+        if moment < MOMENTS {
+            farm.pass(MOMENT * moment as u32);
+        } else {
+            // The anchor's vote commits, and none of the resolves gets out.
+            let entries = |farm: &Farm| farm.world.server(home_of(dir)).stats().client.log.entries;
+            let before = entries(&farm);
+            while entries(&farm) == before {
+                farm.pass(MOMENT / 100);
+            }
+            farm.world.network.block(&both_ways((0..SET_SIZE).map(|node| (home_of(dir), node))));
+            farm.pass(50 * MILLISECOND);
+        }
         farm.world.stop(home_of(dir), Stop::PowerCut);
         assert_eq!(farm.wait(call, 10 * SECOND), Some(Ok(())));
         for node in (SET_SIZE..2 * SET_SIZE).filter(|node| *node != home_of(dir)).chain([mount]) {
@@ -273,6 +284,8 @@ fn publish_from_afar(sets: usize, each_turn: impl Fn(&mut Farm, usize, NodeId)) 
         "{rate} a second, the slowest in {slowest:.1?}, with {retries} retries and {changes} other victims"
     );
     assert!(rate >= 500);
+    // Each costs its publish a sync more. Most publishes had one while places were taken in the order of the sources' answers.
+    assert!(changes <= 1800);
     slowest
 }
 

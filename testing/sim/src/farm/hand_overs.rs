@@ -136,6 +136,23 @@ fn a_home_takes_its_groups_back_once_it_has_kept_up_for_a_while() {
     studio.check_sizes().unwrap();
 }
 
+/// At less than half speed, its peers' verdict could move the work first.
+#[test]
+fn a_server_that_has_been_slow_takes_its_groups_back() {
+    let mut studio = Studio::new(0, |_| true);
+    let (before, slow) = studio.shares().into_iter().zip(0..).max().unwrap();
+    studio.farm.world.slow_down(slow, 2 * MESSAGE_TIME);
+    studio.run(3 * SECOND);
+    studio.farm.world.slow_down(slow, MESSAGE_TIME);
+    let held = studio.shares()[slow];
+    studio.run(14 * SECOND);
+    let after = studio.shares()[slow];
+    let reports = (0..SET_SIZE).map(|server| studio.farm.world.server(server).stats().replica.lag_reports);
+    assert_eq!(reports.sum::<u64>(), 0);
+    assert!(3 * held < 2 * before && 10 * after > 9 * before, "{before} calls, then {held}, then {after}");
+    studio.check_sizes().unwrap();
+}
+
 /// The mount has not heard of the hand-over, and the group's first home must not take the lock back for it.
 #[test]
 fn a_new_mount_is_redirected_and_moves_no_lock() {

@@ -59,28 +59,11 @@ fn a_write_with_its_open_takes_two_round_trips_and_a_read_or_stat_among_writes_o
     assert!(write < 2.5 && read < 1.2 && stat < 1.2, "{write}, {read} and {stat} round trips");
 }
 
-/// The cost depends on the phase of the appends and the rounds of notices, and so on the seed.
-fn costs_of_appends() -> Vec<(f64, f64)> {
-    (0..12).into_par_iter().map(cost_of_appends).collect()
-}
-
-fn is_within_budget(&(round_trips, requests): &(f64, f64)) -> bool {
-    round_trips < 4.4 && requests <= 1.1
-}
-
-/// The third round trip is the notice's, and the round before may have to end first.
+/// The third round trip is the notice's, and the round before may have to end first. The seeds differ in that.
 #[test]
-fn an_append_with_its_open_takes_one_request_and_four_round_trips_at_best() {
-    let costs = costs_of_appends();
-    assert!(costs.iter().any(is_within_budget), "{costs:?}");
-    assert!(costs.iter().all(|&(round_trips, requests)| round_trips < 6.5 && requests < 1.5), "{costs:?}");
-}
-
-#[test]
-#[ignore = "known issue: appends-miss-their-round"]
-fn an_append_with_its_open_takes_four_round_trips_in_every_phase() {
-    let costs = costs_of_appends();
-    assert!(costs.iter().all(is_within_budget), "some phases are slower: {costs:?}");
+fn an_append_with_its_open_takes_one_request_and_under_four_round_trips() {
+    let costs: Vec<_> = (0..12).into_par_iter().map(cost_of_appends).collect();
+    assert!(costs.iter().all(|&(round_trips, requests)| round_trips < 4.0 && requests <= 1.1), "{costs:?}");
 }
 
 /// The round trips and the requests of an append.
@@ -96,5 +79,6 @@ fn cost_of_appends(seed: u64) -> (f64, f64) {
     farm.pass(2 * SECOND);
     let (requests, calls) =
         (farm.of_mounts(&mounts).forwarded - before, appends.iter().flat_map(Program::times));
+    assert_eq!(farm.of_homes().groups_handed_over, 0, "no home is nearer than another");
     (append, requests as f64 / calls.count() as f64)
 }

@@ -3,12 +3,14 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use sixfold_fs::inode::Kind;
+use sixfold_fs::inode::{Intent, Kind};
+use sixfold_fs::ops::{SetName, Vote};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::LOCK_MOVE_PAYS_AFTER;
 
 use super::{Farm, LINE, MILLISECOND, PROMPT, Program, SECOND, create, slowest};
-use crate::world::NodeId;
+use crate::harness::ROOT;
+use crate::world::{NodeId, Stop};
 
 /// Has a mount append to a file, or create and remove files in a directory.
 fn keep_changing(farm: &mut Farm, node: NodeId, pause: Duration, inode: InodeId) -> Program {
@@ -196,4 +198,25 @@ fn writers_that_take_turns_do_not_make_the_lock_flap() {
             assert_settles(moves, turn);
         }
     }
+}
+
+/// Each write of the other mount makes the home load the directory's state anew.
+#[test]
+fn a_wait_for_an_abandoned_intent_does_not_begin_again_whenever_the_lock_has_moved() {
+    let mut farm = Farm::new(0);
+    let [dead, waiter, writer] = farm.mounts(3)[..] else { unreachable!() };
+    farm.call(dead, async |client| {
+        let edits = vec![SetName { name: "name".into(), from: None, to: None }.into()];
+        let (tx, time, deciders) = (client.new_id(), client.wall(), Vec::new());
+        let intent =
+            Intent { tx, slot: 0, rank: 1, deciders, edits, time, mtime: None, patience_ms: 0, host: None };
+        client.apply(ROOT, Vote::new(intent)).await
+    });
+    farm.world.stop(dead, Stop::Crash);
+    let _writes = farm.repeat(writer, 300 * MILLISECOND, |client| async move {
+        client.advise_lock(ROOT);
+        create(&client, ROOT, format!("{}", client.new_id().counter), Kind::File).await
+    });
+    let (found, took) = farm.call(waiter, async |client| client.entry(ROOT, &"name".into()).await);
+    assert!(found.is_none() && took < 1200 * MILLISECOND, "the lookup took {took:?}");
 }

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use futures::future::try_join_all;
-use sixfold_fs::{Error, NewInode, Rename};
+use futures::future::{ready, try_join_all};
+use sixfold_fs::{Detail, Error, NewInode, Rename};
 use sixfold_protocol::reference::Flags;
 
 use super::*;
@@ -165,7 +165,7 @@ fn a_file_is_spooled_and_removed_two_seconds_later() {
         let Some(old) = turn.count.checked_sub(2) else { return Ok(()) };
         turn.unlink(turn.dir(old), turn.name(old)).await
     });
-    assert_within(&cost, [7.8, 235.0, 10.1]);
+    assert_within(&cost, [7.8, 235.0, 8.8]);
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn a_lock_file_is_made_and_removed() {
         turn.create(turn.dirs[0], turn.name(0), Bytes::new()).await?;
         turn.unlink(turn.dirs[0], turn.name(0)).await
     });
-    assert_within(&cost, [6.5, 185.0, 7.5]);
+    assert_within(&cost, [6.5, 185.0, 5.4]);
 }
 
 #[test]
@@ -184,5 +184,21 @@ fn a_draft_replaces_its_mounts_own_name() {
         turn.create(draft.0, draft.1.clone(), LINE).await?;
         turn.rename(draft, (turn.dir(0), turn.name(0))).await
     });
-    assert_within(&cost, [11.8, 350.0, 15.0]);
+    assert_within(&cost, [11.8, 330.0, 13.7]);
+}
+
+#[test]
+fn a_draft_replaces_a_name_that_all_want() {
+    let cost = cost((2, 200 * MILLISECOND), |turn| async move {
+        let draft = (turn.dirs[0], turn.name(1));
+        turn.create(draft.0, draft.1.clone(), LINE).await?;
+        turn.look_up(draft.0, &draft.1).await?;
+        let (dir, name) = (turn.dirs[1], Bytes::from("latest"));
+        _ = turn
+            .client
+            .lookup_asking(dir, name.clone(), None, |_| ready(Detail::Kind), || ready(false))
+            .await;
+        turn.client.rename(draft.0, draft.1, dir, name, Rename::Replace).await
+    });
+    assert_within(&cost, [11.5, 280.0, 12.8]);
 }

@@ -10,7 +10,7 @@ use sixfold_fs::inode::Kind;
 use sixfold_fs::ops::SetAttrs;
 use sixfold_fs::{Client, Locking, News, Notice, Reference, Result};
 use sixfold_protocol::reference::Flags;
-use sixfold_protocol::timing::{COVER_USED_FOR, OPEN_REF_LEASE, UNUSED_FLAGS_MAX};
+use sixfold_protocol::timing::{COVER_USED_FOR, OPEN_REF_LEASE, PING_GAP_MAX, UNUSED_FLAGS_MAX};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::limping::on_limps;
@@ -274,7 +274,7 @@ fn an_overwrite_concerns_only_the_holders_of_pages_unless_it_is_the_first_after_
 
 /// The reference begins under a lease or a lock, which would not cover the holder's own changes.
 #[test]
-fn a_holder_of_growth_has_each_size_before_the_answer_whoever_appends() {
+fn a_holder_of_growth_has_each_size_before_another_client_is_shown_it_whoever_appends() {
     for locking in [Locking::Home, Locking::Eager, Locking::PerOp] {
         let mut farm = Farm::new(0);
         let file = farm.make_file();
@@ -282,7 +282,11 @@ fn a_holder_of_growth_has_each_size_before_the_answer_whoever_appends() {
         append(&mut farm, node, file, 1);
         let follower = Follower::new(&mut farm, node, file, Flags::GROWTH);
         for author in [node, node, writer].repeat(40) {
-            assert_eq!(append(&mut farm, author, file, 1000).0, follower.size());
+            let end = append(&mut farm, author, file, 1000).0;
+            if author == node {
+                assert_eq!(farm.call(writer, async move |client| client.stat(file).await).0.size, end);
+            }
+            assert_eq!(follower.size(), end);
         }
     }
 }
@@ -422,4 +426,71 @@ fn a_program_may_be_written_as_soon_as_it_has_ended_or_its_machine_counts_as_gon
     assert!(take(&mut farm, writer, Flags::WRITES).is_none());
     farm.pass(OPEN_REF_LEASE);
     assert!(take(&mut farm, writer, Flags::WRITES).is_some());
+}
+
+fn make_directories(farm: &mut Farm, count: usize) -> Vec<InodeId> {
+    farm.make(async move |client| {
+        let mut dirs = Vec::new();
+        for name in 0..count {
+            dirs.push(create(&client, InodeId::ROOT, name.to_string(), Kind::Directory).await?);
+        }
+        Ok(dirs)
+    })
+}
+
+/// Takes the reference that a mount has to each directory in a path.
+fn walk_through(farm: &mut Farm, node: NodeId, dir: InodeId) -> Reference {
+    let walk = async move |client: Client| {
+        client.permissions(dir).await?;
+        let reference = client.refer(dir, Flags::ATTRIBUTES | Flags::PLACE);
+        reference.stand().await?;
+        Ok(reference)
+    };
+    farm.call(node, walk).0
+}
+
+#[test]
+fn a_busy_mounts_references_to_directories_go_with_its_pings() {
+    let mut farm = Farm::new(0);
+    let (dirs, node) = (make_directories(&mut farm, 300), farm.mount());
+    farm.world.trace.messages = Some(Default::default());
+    let (began, mut references) = (farm.world.now(), Vec::new());
+    for dir in dirs {
+        references.push(walk_through(&mut farm, node, dir));
+        farm.pass(10 * MILLISECOND);
+    }
+    let pings = (farm.world.now() - began).div_duration_f64(PING_GAP_MAX).ceil() as u64;
+    let rounds = farm.world.trace.messages.take().unwrap().count("References") / SET_SIZE as u64;
+    assert!(rounds <= pings + 1, "{rounds} rounds of references beside {pings} of pings");
+    farm.pass(SECOND);
+    assert!(references.iter().all(Reference::is_sure));
+}
+
+/// The holder goes on using its lease or leaves it to lapse, and may lose its way to the home.
+#[test]
+fn a_directorys_holder_hears_of_a_change_at_any_moment_of_its_cover() {
+    on_cases(120, |seed| {
+        let mut farm = Farm::new(seed);
+        let (dir, [node, writer]) = (make_directories(&mut farm, 1)[0], farm.mounts(2).try_into().unwrap());
+        let (has_heard, client) = (Arc::new(AtomicBool::new(false)), farm.client(node));
+        let hears = has_heard.clone();
+        client.spawn(client.notices().for_each(move |notice| {
+            hears.fetch_or(matches!(notice.news, News::Changed { .. }), Relaxed);
+            async {}
+        }));
+        farm.pass_some_of(SECOND);
+        let _reference = walk_through(&mut farm, node, dir);
+        let look = move |client: Client| async move { client.permissions(dir).await };
+        let _walker = (seed % 2 == 0).then(|| farm.repeat(node, 20 * MILLISECOND, look));
+        farm.pass_some_of(PING_GAP_MAX);
+        if seed % 3 == 0 {
+            farm.world.network.block(&both_ways([(node, home_of(dir))].into_iter()));
+        }
+        let chmod = SetAttrs { mode: Some(0o700), ..SetAttrs::default() };
+        let took = farm.call(writer, async move |client| client.set_attrs(dir, chmod).await).1;
+        match has_heard.load(Relaxed) {
+            true if took < if seed % 3 == 0 { SECOND } else { PROMPT } => Ok(()),
+            has_heard => Err(format!("the change took {took:?}, and was heard: {has_heard}")),
+        }
+    });
 }

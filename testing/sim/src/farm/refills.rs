@@ -126,3 +126,20 @@ fn a_file_that_is_written_in_order_has_three_versions_at_most_and_is_rebuilt_wit
     (1..3).for_each(|server| farm.world.stop(server, Stop::Crash));
     farm.assert_readable(&[file], 100 * CALL);
 }
+
+/// The copy has the start of the segment, which is sound.
+#[test]
+fn nothing_stays_owed_of_a_snapshot_after_a_drive_has_gone_back() {
+    let mut farm = Farm::slower_with(0, |plan| Plan { drives: 1, ..plan });
+    let (file, mount) = (farm.make_files(1, 32 << 10)[0], farm.mount());
+    let admin = farm.admin();
+    farm.call(admin, async |client| sixfold_fs::snapshots::take(&client, "then", false).await);
+    let bay = farm.world.drive(0).disk.memory_bays().remove(0);
+    let old = bay.copy();
+    farm.call(mount, async move |client| client.write(file, 0, contents(1, 32 << 10)).await);
+    farm.pass(10 * SECOND);
+    bay.revert(old);
+    farm.pass(10 * SECOND);
+    assert!(farm.world.server(0).stats().replica.repaired_fragments > 0);
+    assert_eq!(farm.owed_bytes(0), 0);
+}

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use sixfold_fs::snapshots::{self, Reader};
 use sixfold_protocol::message::{Data, InodeRequest, Request};
 use sixfold_protocol::relay::{Finding, Signed};
 
@@ -70,6 +71,38 @@ fn a_mount_brings_a_server_that_has_no_peers_up_to_date() {
         farm.call(second, async move |client| client.unlink(InodeId::ROOT, "one".into()).await);
         assert_holds(&mut farm, file, &all, &[if case % 2 == 0 { spare } else { missed }]);
         (took < 5 * SECOND).then_some(()).ok_or(format!("the write took {took:.1?}"))
+    });
+}
+
+/// In half of the cases the server has not even heard of the snapshots.
+#[test]
+fn a_relay_brings_a_server_the_versions_that_snapshots_keep() {
+    on_cases(16, |case| {
+        let (mut farm, mut all, mut kept) = (Farm::new(case), vec![0; LARGE], Vec::new());
+        let (file, first, second, admin) = (farm.make_file(), farm.mount(), farm.mount(), farm.admin());
+        let mut servers = file.group().homes();
+        farm.rng.shuffle(&mut servers);
+        let [lonely, dead, spare, ..] = servers;
+        let apart = (0..SET_SIZE).chain([first]).chain((case % 2 == 0).then_some(admin));
+        cut(&mut farm, apart.map(|other| (lonely, other)));
+        farm.pass(3 * SECOND);
+        for (name, length) in [("a", LARGE), ("b", 5000), ("c", 100_000)] {
+            farm.rng.fill(&mut all[..length]);
+            let data = Bytes::copy_from_slice(&all[..length]);
+            farm.call(first, async move |client| client.write(file, 0, data).await);
+            let era = farm.call(admin, async move |it| snapshots::take(&it, name, false).await).0.era;
+            kept.push((era, all.clone()));
+        }
+        farm.world.stop(dead, Stop::Crash);
+        append(&mut farm, second, file, &mut all, 100);
+        let reader = farm.world.add_node(None, Locking::Eager);
+        cut(&mut farm, [(reader, spare)]);
+        for (era, bytes) in kept {
+            let read = async move |client| Reader::new(&client).read(era, file, 0..1 << 20).await;
+            assert!(farm.attempt(reader, read)? == bytes, "{era} has other contents");
+        }
+        assert_holds(&mut farm, file, &all, &[spare]);
+        Ok(())
     });
 }
 

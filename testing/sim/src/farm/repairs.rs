@@ -129,5 +129,5 @@ fn repair_under_changes(seed: u64) -> Verdict {
 
 #[test]
 fn a_copy_that_is_repaired_under_writes_and_faults_equals_the_others() {
-    on_cases(8, repair_under_changes);
+    on_cases(32, repair_under_changes);
 }

@@ -141,6 +141,22 @@ fn a_mount_can_neither_take_nor_delete_nor_alter_a_snapshot() {
     assert_eq!(farm.read_kept(admin, era, planted), Err(Error::Gone(planted)));
 }
 
+#[test]
+fn a_deleted_file_stays_absent_from_a_snapshot_although_a_mount_then_tries_to_write_it() {
+    for locking in [Locking::Home, Locking::Eager, Locking::PerOp] {
+        let mut farm = Farm::new(0);
+        let (file, admin, mount) = (farm.make_file(), farm.admin(), farm.world.add_node(None, locking));
+        farm.take(admin, "with");
+        farm.call(admin, async |client| client.unlink(ROOT, "file".into()).await);
+        farm.pass(30 * SECOND);
+        let era = farm.take(admin, "without");
+        let written = farm.answer(mount, async move |client| client.write(file, 0, LINE).await);
+        assert_eq!(written, Err(Error::Gone(file)));
+        farm.pass(SECOND);
+        assert_eq!(farm.read_kept(admin, era, file), Err(Error::Gone(file)), "{locking:?}");
+    }
+}
+
 /// Fills the set with a file that only a snapshot then has.
 fn filled_by_a_snapshot(is_scheduled: bool) -> (Farm, NodeId, Era) {
     let mut farm = Farm::slower(0);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use sixfold_fs::inode::{self, Attrs, Decider, InodeState, Kind, Life, TxRecord};
 use sixfold_fs::item::vote_slot_key;
-use sixfold_fs::ops::{self, Decide, HasVoted, Hold, Op, Read};
+use sixfold_fs::ops::{self, Decide, HasVoted, Op, Read, Seize};
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::item::Key;
@@ -376,7 +376,7 @@ impl Attacker {
             _ => {
                 let tx = OpId { client: self.client, counter: forge.extreme() };
                 let op = if forge.one_in(2) {
-                    Hold { recover: false }.into()
+                    Seize { recover: false }.into()
                 } else {
                     // Only as a directory is the inode sure not to count as having voted, and to raise its abort watermark.
                     let role = if forge.one_in(2) { inode::Role::Directory } else { forge.any() };
@@ -495,5 +495,5 @@ fn lock(mode: Mode) -> InodeRequest {
 /// Any write, or any read. An input that has run out gives the same operation for ever, so the tries are few.
 fn any_op(forge: &mut Forge, is_write: bool) -> Op {
     let made_up = (0..8).map(|_| forge.any::<Op>()).find(|op| op.properties().is_write == is_write);
-    made_up.unwrap_or(if is_write { Hold { recover: false }.into() } else { ops::Stat.into() })
+    made_up.unwrap_or(if is_write { Seize { recover: false }.into() } else { ops::Stat.into() })
 }

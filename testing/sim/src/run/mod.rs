@@ -16,6 +16,7 @@ mod first_readers;
 mod flood;
 mod lease_costs;
 mod lease_faults;
+mod liars;
 mod lock_queue;
 mod long_life;
 mod overtaken_rename;
@@ -75,6 +76,8 @@ struct Run {
     revivable: BTreeSet<InodeId>,
     probe_ending: Option<Ending>,
     album: Option<snapshots::Album>,
+    /// Whoever has come to end a [liar's](liars) dispute.
+    operator: Option<NodeId>,
     steps: u64,
 }
 
@@ -197,6 +200,7 @@ impl Run {
             revivable: BTreeSet::new(),
             probe_ending: None,
             album: None,
+            operator: None,
             steps: 0,
         }
     }
@@ -289,6 +293,7 @@ impl Run {
             self.steps += 1;
             if self.steps.is_multiple_of(1024) {
                 self.history.check_waits(&self.world)?;
+                self.end_liars_dispute();
             }
             if self.steps > STEPS_MAX {
                 return Err(format!("still busy at {:?}, after {STEPS_MAX} steps", self.world.now()));

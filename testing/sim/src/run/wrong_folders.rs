@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use sixfold_disk::{MemoryDisk, Snapshot};
 use sixfold_fs::Locking;
-use sixfold_fs::ops::Hold;
+use sixfold_fs::ops::Seize;
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::message::Participation;
@@ -148,7 +148,7 @@ impl Run {
             let client = self.world.client(stranger).expect("it runs");
             client
                 .clone()
-                .spawn(async move { drop(client.apply(handle.inode, Hold { recover: true }).await) });
+                .spawn(async move { drop(client.apply(handle.inode, Seize { recover: true }).await) });
         }
         self.pass(SETTLING)?;
         self.world.stop(stranger, Stop::Crash);

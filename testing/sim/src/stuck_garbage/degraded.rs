@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
-use sixfold_fs::ops::Hold;
+use sixfold_fs::ops::Seize;
 use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
@@ -41,7 +41,7 @@ impl Farm {
         let (job, _) = farm.answer(other, async move |client| client.lookup(top, "job".into()).await).ok()?;
         // As after two more crashes of its writers.
         for _ in 0..2 {
-            farm.answer(other, async move |client| client.apply(job, Hold { recover: true }).await).unwrap();
+            farm.answer(other, async move |client| client.apply(job, Seize { recover: true }).await).unwrap();
         }
         farm.pass(2 * SECOND);
         farm.world.drive(1).back_up();

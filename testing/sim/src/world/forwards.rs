@@ -74,7 +74,7 @@ impl Forwards {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_fs::ops::Hold;
+    use sixfold_fs::ops::Seize;
     use sixfold_protocol::{ClientId, Instant};
 
     use super::*;
@@ -84,7 +84,7 @@ mod tests {
         let (mut forwards, id) = (Forwards::default(), OpId { client: ClientId(1), counter: 1 });
         for serial in [1, 2] {
             let (op, confirmed, start_by) =
-                (Request::new(Hold { recover: false }, Default::default()).encode(), 0, Instant(0));
+                (Request::new(Seize { recover: false }, Default::default()).encode(), 0, Instant(0));
             let forward = Forward {
                 serial,
                 id,

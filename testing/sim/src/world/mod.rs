@@ -400,8 +400,11 @@ impl World {
 
     /// The server on `node`, which must be running.
     pub(crate) fn server(&self, node: NodeId) -> &sixfold_server::Server {
-        let Some(Process::Server(server, _)) = &self.nodes[node].process else { panic!("{node} is down") };
-        server
+        self.running_server(node).unwrap_or_else(|| panic!("{node} is down"))
+    }
+
+    pub(crate) fn running_server(&self, node: NodeId) -> Option<&sixfold_server::Server> {
+        if let Some(Process::Server(server, _)) = &self.nodes[node].process { Some(server) } else { None }
     }
 
     /// Makes a node put `ticket` on all its requests for locks.

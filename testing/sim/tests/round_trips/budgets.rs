@@ -243,6 +243,17 @@ fn the_files_of_a_listing_are_read_ahead_once_a_second_one_is_read() {
 }
 
 #[test]
+fn nothing_is_read_ahead_of_reads_that_are_far_apart() {
+    let (mut world, dir, _) = library_in_reach(FILES);
+    let listed = world.call(1, async move |client, _| client.list(dir, 0).await.unwrap()).0;
+    let requests = listed.into_iter().step_by(10).take(3).map(|line| {
+        world.pass(210 * ROUND);
+        cost(&mut world, 1, |client| cat(client, dir, line.name)).requests
+    });
+    assert_eq!(Vec::from_iter(requests), [2, 1, 1]);
+}
+
+#[test]
 fn a_listing_with_attributes_is_one_request() {
     let (mut world, dir, _) = library_in_reach(FILES);
     assert_eq!(cost(&mut world, 1, |client| list_with_attributes(client, dir)), ONE_REQUEST);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Client, Locking, NewInode, Rename, Result};
-use sixfold_protocol::timing::LEASE_MAX;
+use sixfold_protocol::timing::{FREQUENT_WRITE_GAP, LEASE_MAX};
 use sixfold_protocol::{Clock, InodeId};
 
 use crate::budgets::look_up;
@@ -15,6 +15,8 @@ type Place = (InodeId, &'static str);
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Change {
     Create,
+    /// The client has lately made two files in the directory. One of its requests is for the next file's lock.
+    CreateInRun,
     Mkdir,
     Link,
     Unlink,
@@ -31,8 +33,9 @@ enum Change {
 type Counts = [usize; 4];
 
 /// The counts with the locks at the homes, and with all of them at the caller.
-const BUDGETS: [(Change, Counts, Counts); 10] = [
+const BUDGETS: [(Change, Counts, Counts); 11] = [
     (Change::Create, [1, 2, 3, 4], [1, 1, 18, 4]),
+    (Change::CreateInRun, [1, 1, 3, 4], [1, 1, 18, 4]),
     (Change::Mkdir, [1, 2, 13, 4], [1, 2, 24, 4]),
     (Change::Link, [2, 3, 4, 3], [2, 2, 12, 3]),
     (Change::Unlink, [1, 1, 2, 4], [1, 1, 12, 4]),
@@ -62,7 +65,7 @@ impl Change {
     /// The name that the change is about, and the new name if there is one.
     fn places(self, [here, there]: [InodeId; 2]) -> (Place, Option<Place>) {
         match self {
-            Self::Create | Self::Mkdir => ((here, "free"), None),
+            Self::Create | Self::CreateInRun | Self::Mkdir => ((here, "free"), None),
             Self::Unlink => ((here, "file"), None),
             Self::Rmdir => ((here, "directory"), None),
             Self::Link | Self::RenameWithin => ((here, "file"), Some((here, "free"))),
@@ -77,7 +80,9 @@ impl Change {
         let ((dir, name), new) = self.places(dirs);
         let name = Bytes::from(name);
         match (self, new) {
-            (Self::Create, _) => client.create(dir, name, new_inode(Kind::File)).await.map(drop),
+            (Self::Create | Self::CreateInRun, _) => {
+                client.create(dir, name, new_inode(Kind::File)).await.map(drop)
+            }
             (Self::Mkdir, _) => client.create(dir, name, new_inode(Kind::Directory)).await.map(drop),
             (Self::Rmdir, _) => client.rmdir(dir, name).await,
             (_, None) => client.unlink(dir, name).await,
@@ -104,9 +109,17 @@ fn count_with_relays(change: Change, locking: Locking, is_crowded: bool) -> (Cou
     }
     let caller = usize::from(locking == Locking::Home);
     // A client's first create reserves its inode numbers. An eager one also takes the lock of its next file.
-    world.call(caller, async move |client, _| {
-        client.create(dirs[0], "first".into(), new_inode(Kind::File)).await.unwrap()
-    });
+    let earlier = match (change, locking) {
+        (Change::CreateInRun, _) => vec![(dirs[0], "first"), (dirs[0], "second")],
+        (Change::Create, Locking::Home) => vec![(InodeId::ROOT, "first")],
+        _ => vec![(dirs[0], "first")],
+    };
+    for (index, (dir, name)) in earlier.into_iter().enumerate() {
+        world.pass(FREQUENT_WRITE_GAP * index as u32);
+        world.call(caller, async move |client, _| {
+            client.create(dir, name.into(), new_inode(Kind::File)).await.unwrap()
+        });
+    }
     world.pass(LEASE_MAX);
     if locking == Locking::Home {
         world.clients[0].leave();
@@ -158,9 +171,9 @@ fn each_errand_costs_what_its_table_says() {
 
 #[test]
 fn making_or_removing_a_file_is_one_sync_deep_and_a_link_or_a_rename_two() {
-    use Change::{Create, Mkdir, Rmdir, Unlink};
+    use Change::{Create, CreateInRun, Mkdir, Rmdir, Unlink};
     for (change, ..) in BUDGETS {
-        let syncs_max = if matches!(change, Create | Mkdir | Unlink | Rmdir) { 1 } else { 2 };
+        let syncs_max = if matches!(change, Create | CreateInRun | Mkdir | Unlink | Rmdir) { 1 } else { 2 };
         for locking in [Locking::Home, Locking::Eager] {
             let [syncs, ..] = count(change, locking);
             assert!(syncs <= syncs_max, "{change:?} with {locking:?} took {syncs} syncs in series");

@@ -3,8 +3,8 @@
 use std::sync::mpsc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use sixfold_fs::{Locking, News};
+use futures::{FutureExt, StreamExt};
+use sixfold_fs::{Locking, News, Notice};
 use sixfold_protocol::message::{Hello, Request};
 use sixfold_protocol::reference::Flags;
 use sixfold_protocol::timing::{NOTICE_PATIENCE, REPLICA_IDLE_TICK};
@@ -45,6 +45,46 @@ fn an_append_with_three_followers_takes_at_most_18_messages() {
     // The home's pings tell its five peers of the last commit, whatever the rate of appends.
     counts.retain(|count| *count > 18);
     assert!(counts.len() <= APPENDS / 20 && counts.iter().all(|count| *count == 18 + 5), "{counts:?}");
+}
+
+#[test]
+fn an_append_does_not_wait_for_a_notice_to_its_own_author_and_every_other_call_does() {
+    let (mut world, (heard, unheeded)) = (Lockstep::new(Locking::Home), mpsc::channel());
+    let author = world.clients[0].clone();
+    author.spawn(author.notices().for_each(move |notice| {
+        if matches!(notice.news, News::Changed { .. }) {
+            heard.send(notice).unwrap();
+        }
+        async {}
+    }));
+    let _reference = world.call(0, async |client, file| {
+        let reference = client.refer(file, Flags::ATTRIBUTES | Flags::SIZE | Flags::GROWTH);
+        reference.stand().await.unwrap();
+        reference
+    });
+    let end = world.call(0, async |client, file| client.append(file, "line".into()).await.unwrap() + 4).0;
+    let (shown, sizes) = mpsc::channel();
+    for client in &world.clients[..2] {
+        let (reader, file, shown) = (client.clone(), world.file, shown.clone());
+        client.spawn(async move { shown.send(reader.stat(file).await.unwrap().size).unwrap() });
+    }
+    world.pass(10 * ROUND);
+    assert_eq!((sizes.try_iter().count(), unheeded.try_iter().count()), (0, 1));
+    world.pass(10 * ROUND);
+    assert_eq!(Vec::from_iter(sizes.try_iter()), [end; 2]);
+}
+
+#[test]
+fn a_new_holder_reads_a_changing_file_once() {
+    let mut world = Lockstep::new(Locking::Home);
+    let mut notices = world.clients[1].notices();
+    let _reference = world.call(1, async |client, file| {
+        let reference = client.refer(file, Flags::ATTRIBUTES | Flags::SIZE);
+        reference.stand().await.unwrap();
+        reference
+    });
+    let is_review = |notice: Notice| matches!(notice.news, News::Review { .. });
+    assert!(!std::iter::from_fn(|| notices.next().now_or_never()?).any(is_review));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use sixfold_fs::inode::{Attrs, Decider, Intent, Kind, Role};
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::ops::{
-    Birth, CollectOrphan, Conditions, Decide, Edit, Forget, HasVoted, HoldName, LockTerm, Prune, SetName,
+    Birth, CollectOrphan, Conditions, Decide, Earmark, Edit, Forget, HasVoted, LockTerm, Prune, SetName,
     Unlink, Vote,
 };
 use sixfold_fs::{Client, Conflict, Error, InodeState, Locking, Rename, Result};
@@ -169,28 +169,28 @@ fn a_replace_that_has_its_place_gives_way_to_an_intent_on_its_target() {
     assert_eq!(finish(&mut world, replace), Ok(()));
 }
 
-/// Has client 0 lay a hold that outranks every call, and never drop it.
-fn abandon_hold(world: &mut Lockstep, name: Bytes) -> Result<()> {
-    let vote = Vote::new(Intent { rank: u64::MAX / 2, ..intent(&world.clients[0], &[], HoldName(name)) });
+/// Has client 0 lay an earmark that outranks every call, and never drop it.
+fn abandon_earmark(world: &mut Lockstep, name: Bytes) -> Result<()> {
+    let vote = Vote::new(Intent { rank: u64::MAX / 2, ..intent(&world.clients[0], &[], Earmark(name)) });
     world.call(0, async move |client, _| client.apply(ROOT, vote).await).0
 }
 
 /// Rule 12.
 #[test]
-fn an_abandoned_hold_delays_only_changes_of_its_name_and_is_cleared_away() {
+fn an_abandoned_earmark_delays_only_changes_of_its_name_and_is_cleared_away() {
     let mut world = world();
-    abandon_hold(&mut world, NAME).unwrap();
+    abandon_earmark(&mut world, NAME).unwrap();
     world.create("other".into());
     assert!(has_name(&mut world) && world.count_aborts() == 0);
     let unlink = begin(&mut world, async |client, _| client.unlink(ROOT, NAME).await);
     assert_eq!((finish(&mut world, unlink), world.count_aborts()), (Ok(()), 1));
 }
 
-/// A vote that meets the limit on intents does not wait for holds, so they must not be able to fill a directory.
+/// A vote that meets the limit on intents does not wait for earmarks, so they must not be able to fill a directory.
 #[test]
-fn a_directory_takes_only_so_many_holds() {
+fn a_directory_takes_only_so_many_earmarks() {
     let mut world = world();
-    let refusal = (0..512).find_map(|_| abandon_hold(&mut world, NAME).err());
+    let refusal = (0..512).find_map(|_| abandon_earmark(&mut world, NAME).err());
     assert_eq!(refusal, Some(Error::Conflict(Conflict::Busy)));
 }
 
@@ -246,9 +246,9 @@ fn an_unlink_that_was_aborted_takes_no_credit_for_the_next() {
 #[test]
 fn a_write_that_waits_makes_no_later_entry_larger() {
     let mut world = Lockstep::new(Locking::Eager);
-    let (client, hold) = (world.clients[0].clone(), intent(&world.clients[0], &[], HoldName(NAME)));
-    let tx = hold.tx;
-    world.call(0, async move |client, _| client.apply(ROOT, Vote::new(hold)).await).0.unwrap();
+    let (client, earmark) = (world.clients[0].clone(), intent(&world.clients[0], &[], Earmark(NAME)));
+    let tx = earmark.tx;
+    world.call(0, async move |client, _| client.apply(ROOT, Vote::new(earmark)).await).0.unwrap();
     client.clone().spawn(async move { _ = client.apply(ROOT, sixfold_fs::ops::AwaitResolved(tx)).await });
     let sizes = Vec::from_iter((0..200).map(|_| {
         world.call(0, async |client, _| client.set_attrs(ROOT, Default::default()).await).0.unwrap();

@@ -1,11 +1,15 @@
 //! How an errand's attempt learns its victim from the line for its name, and asks the anchor in that order (rule 9).
 
+use std::pin::pin;
+
+use futures::future::{pending, select};
+use sixfold_protocol::timing::HELD_UP;
 use sixfold_protocol::unless_planted;
 
 use super::Attempt;
 use crate::inode::Kind;
 use crate::ops::{Peek, SetName};
-use crate::transaction::lines::{Entry, Turn};
+use crate::transaction::lines::{Entry, Spot, Turn};
 use crate::{Conflict, Error, Result};
 
 const OUTDATED: Error = Error::Conflict(Conflict::Outdated);
@@ -13,23 +17,41 @@ const OUTDATED: Error = Error::Conflict(Conflict::Outdated);
 const RACES_MAX: u32 = 3;
 
 impl<'a> Attempt<'a> {
-    /// While attempts take their places in the order in which they began, the victim can vote beside the source.
-    pub(super) async fn guess_victim(&mut self, turn: &Turn<'_>) {
-        self.previous = turn.announce(self.transaction.target.1.to);
-        let guess = match self.previous {
+    /// Takes a place, so that the victim can vote beside the source.
+    pub(super) async fn take_place(&mut self, turn: &'a Turn<'a>) {
+        let spot = turn.join(self.transaction.target.1.to);
+        let guess = match spot.forecast() {
             None => self.peek().await.ok(),
-            Some(_) if turn.is_shuffled() => Some(None),
-            previous => previous,
+            forecast => forecast,
         };
         if let Some(guess) = guess.filter(|guess| self.may_replace(*guess)) {
             self.transaction.target.1.from = guess;
         }
+        self.spot = Some(spot);
     }
 
-    /// Takes a place, and keeps that and the source's vote until the anchor has decided.
+    /// Keeps the place and the source's vote until the anchor has decided. An attempt that has been passed over goes to the back.
     pub(super) async fn decide_in_line(&mut self, turn: &'a Turn<'a>) -> Result<()> {
-        let (mut spot, mut races) = (turn.join(self.previous, self.transaction.target.1.to), 0);
-        self.client.count(|stats| stats.transactions_queued += u64::from(!spot.is_first()));
+        let mut spot = self.spot.take().filter(Spot::note_ready).unwrap_or_else(|| {
+            let last = turn.join(self.transaction.target.1.to);
+            last.note_ready();
+            last
+        });
+        let (client, voting_took) = (self.client, self.client.now() - self.began_at);
+        client.count(|stats| stats.transactions_queued += u64::from(!spot.is_first()));
+        // Another victim's vote would take about as long again, unless a fault has made these slow.
+        let lose_patience = async {
+            client.sleep(voting_took.min(HELD_UP)).await;
+            spot.pass_unready();
+            pending().await
+        };
+        let outcome = select(pin!(self.ask_in_order(&spot)), pin!(lose_patience)).await.factor_first().0;
+        spot.has_committed = outcome.is_ok();
+        outcome
+    }
+
+    async fn ask_in_order(&mut self, spot: &Spot<'_>) -> Result<()> {
+        let mut races = 0;
         loop {
             let victim = match spot.forecast() {
                 Some(victim) => victim,
@@ -43,10 +65,7 @@ impl<'a> Attempt<'a> {
             }
             match self.ask_directory().await {
                 Err(OUTDATED) => races += u32::from(spot.note_outdated(victim).ok_or(OUTDATED)?),
-                outcome => {
-                    spot.has_committed = outcome.is_ok();
-                    return outcome;
-                }
+                outcome => return outcome,
             }
             if races == RACES_MAX {
                 return Err(OUTDATED);

@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use super::fence::{after_a_missed_append, four_bytes, lock};
+use super::turnstile::{after_a_missed_append, four_bytes, lock};
 use super::{open, shell, together};
 use crate::support::Cluster;
 

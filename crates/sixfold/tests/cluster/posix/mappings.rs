@@ -349,7 +349,7 @@ fn a_read_from_another_file_system_into_a_mapping_counts_while_its_file_is_mappe
             });
             let wait = format!("/proc/{}/wchan", reported.recv().unwrap());
             thread::sleep(Duration::from_millis(200));
-            // A read that waits at the fence has pinned nothing yet.
+            // A read that waits at the turnstile has pinned nothing yet.
             let again = fs::read_to_string(wait).unwrap().starts_with("request_wait_answer").then(|| {
                 here.sync_data().unwrap();
                 cluster.pause(Node::Client(0));
@@ -360,7 +360,7 @@ fn a_read_from_another_file_system_into_a_mapping_counts_while_its_file_is_mappe
             again
         })
     };
-    let _second_mapping = (0..100).find_map(stage).expect("the fence opens");
+    let _second_mapping = (0..100).find_map(stage).expect("the turnstile opens");
     cluster.signal(Node::Client(0), Signal::CONT);
     buffer.flush().unwrap();
     assert_eq!(contents(&cluster), b"new", "bytes that were read into a mapping are lost");

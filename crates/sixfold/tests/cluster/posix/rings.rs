@@ -14,11 +14,11 @@ use rustix::io::{Errno, ReadWriteFlags, pwritev, pwritev2};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use sixfold_protocol::STRIPE;
 
-use super::fence::{after_a_missed_append, four_bytes, lock};
 use super::hidden_callers::hide_own_calls;
 use super::mappings::map;
 use super::notices::lose_touch;
 use super::stale_ends::BlindMount;
+use super::turnstile::{after_a_missed_append, four_bytes, lock};
 use super::unprivileged::blindfolded;
 use super::{may_switch_user, open, open_named, shell, together};
 use crate::asynchronous_io::Interface::{self, LinkedRing, Native, Ring};

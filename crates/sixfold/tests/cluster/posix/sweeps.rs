@@ -15,8 +15,8 @@ use rustix::process::{
     PidfdFlags, Resource, Rlimit, Signal, kill_process, pidfd_open, prlimit, test_kill_process,
 };
 
-use super::fence::is_cached;
 use super::mappings::map;
+use super::turnstile::is_cached;
 use super::{open, together};
 use crate::lifetime::children;
 use crate::support::{Cluster, Node, eventually};

@@ -1,0 +1,27 @@
+<!-- Written by scripts/generate-docs. Edit the files in journal/, and run it. -->
+# Bugs: snapshots, quotas and full disks
+
+## Behind a known issue or a limit
+
+- [With two servers down, each refused change blocked its directory for 5 s](each-refusal-waits.md)
+- [A burst of writes jammed a set of small disks](jam.md)
+- [`ENOSPC` just before the room came back](late-room.md)
+- [`ENOSPC` on a disk that was not full](reclaiming.md)
+- [A salvage filled a rejected disk, and had no way out](salvage-fills-a-rejected-disk.md)
+
+## The others
+
+- [New files go to a nearly full set, beside an empty one](cramped-set.md)
+- [Creates in a full set's directories used up its reserve](creates-use-the-reserve.md)
+- [The fullest server never catches up after a truncation](full-server-stays-behind.md)
+- [Links used up the reserve, and then nothing could be deleted](links-use-the-reserve.md)
+- [`status` called a set healthy just after `ENOSPC`](nearly-full-set.md)
+- [A disk without free inodes gave `EIO`, and not `ENOSPC`](no-inodes.md)
+- [Two damaged stores on disks over half full never healed, and `status` gave advice that could not work](no-room-beside-a-damaged-store.md)
+- [A disk without room for a compaction stopped all checkpoints](no-room-to-compact.md)
+- [An old disk filled with quarantine, and blocked writes](old-disk-fills-with-quarantine.md)
+- [With one server down, the quarantine gives a false `ENOSPC`](quarantine-fills-the-disk.md)
+- [With a server down and a disk out of reserve, changes got `EIO`](spent-reserve.md)
+- [Two old disks filled with quarantine, and never caught up](two-old-disks-fill-with-quarantine.md)
+- [No set frees space while another is down](unfreed-space.md)
+- [Small XFS disks gave a false `ENOSPC`](xfs-false-enospc.md)

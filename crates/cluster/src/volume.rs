@@ -5,8 +5,8 @@
 //! version = 3
 //! sets = [["a:7400", "b:7400", "c:7400", "d:7400", "e:7400", "f:7400"]]
 //! revoked = ["9d1e6a0b7c55f2e4"]
-//! level = 4
-//! floor = 4
+//! level = 5
+//! floor = 5
 //! signature = "c41f..."
 //! issued_signature = "7be0..."
 //!

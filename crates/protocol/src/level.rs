@@ -31,7 +31,7 @@ impl Level {
     pub const TAGS: Self = Self(2);
     /// The first level of this [version of the wire](crate::wire::VERSION). No release that ends below it can connect, so
     /// a volume is served at this level even while its description names a lower one.
-    pub const OLDEST_SPOKEN: Self = Self(4);
+    pub const OLDEST_SPOKEN: Self = Self(5);
     /// This release's own level.
     pub const NEWEST: Self = Self::OLDEST_SPOKEN;
 }

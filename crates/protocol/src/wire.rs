@@ -16,7 +16,7 @@ pub use sixfold_format::{Form, Malformed};
 
 /// Both ends of a connection state this first, and must agree. Releases that differ only in their [levels](crate::level)
 /// share it, so to change it makes an upgrade need a stop.
-pub const VERSION: u32 = 21;
+pub const VERSION: u32 = 22;
 
 /// The most bytes in one message. A recovery entry or a promise can carry several large log entries.
 pub const MESSAGE_BYTES_MAX: usize = 32 << 20;

@@ -29,8 +29,13 @@ pub(crate) type Migration = fn(&Arc<dyn Disk>, Identity, &Options) -> Result<()>
 /// The first version that can be read.
 pub(crate) const OLDEST_FORMAT: u32 = 7;
 /// One migration for each version after [`OLDEST_FORMAT`], in order.
-pub(crate) const MIGRATIONS: &[Migration] =
-    &[migrate::to_format_8, migrate::to_format_9, migrate::to_format_10, migrate::to_format_11];
+pub(crate) const MIGRATIONS: &[Migration] = &[
+    migrate::to_format_8,
+    migrate::to_format_9,
+    migrate::to_format_10,
+    migrate::renumber::<10>,
+    migrate::renumber::<11>,
+];
 /// The version of all that a store writes, including the state machine's values, which it keeps as opaque bytes.
 pub const FORMAT: u32 = OLDEST_FORMAT + MIGRATIONS.len() as u32;
 

@@ -75,9 +75,13 @@ pub(crate) fn to_format_10(disk: &Arc<dyn Disk>, identity: Identity, options: &O
     newest.map_or(Ok(()), |newest| newest.write(&**disk, identity.seed()))
 }
 
-/// Rewrites nothing. The new number keeps earlier releases, which would skip what level 4 stores, from opening the store.
-pub(crate) fn to_format_11(disk: &Arc<dyn Disk>, identity: Identity, options: &Options) -> Result<()> {
-    open_index_of_format(10, disk, identity, options).map(drop)
+/// Rewrites nothing. The next number keeps earlier releases, which would skip what a new level stores, from opening the store.
+pub(crate) fn renumber<const FROM: u32>(
+    disk: &Arc<dyn Disk>,
+    identity: Identity,
+    options: &Options,
+) -> Result<()> {
+    open_index_of_format(FROM, disk, identity, options).map(drop)
 }
 
 /// Format 9 counted the index's commits in a row, and beforehand in a file, with the count's complement. A row

@@ -39,7 +39,7 @@ fn hex(value: &impl Encoded) -> String {
 /// If this fails, releases of one version can no longer understand each other.
 #[test]
 fn messages_keep_their_bytes_within_a_version() {
-    assert_eq!(VERSION, 21, "releases that run side by side must state one version");
+    assert_eq!(VERSION, 22, "releases that run side by side must state one version");
     assert_eq!(hex(&hello()), "8200818801020304f66161f5828305060708");
     assert_eq!(hex(&Reply::Inode(InodeId(8), InodeReply::Accepted(AT, 4, None))), "820682088209828301020304");
     assert_eq!(

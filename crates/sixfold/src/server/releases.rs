@@ -14,7 +14,7 @@ use sixfold_transport::{Fault, Policy};
 use crate::words::name_servers;
 
 /// The first disk format of the releases that can talk to this one.
-const FORMAT_OF_THIS_PROTOCOL: u32 = 11;
+const FORMAT_OF_THIS_PROTOCOL: u32 = 12;
 
 /// Earlier releases cannot talk to this one, and a migration has no way back. So each server of a rolling restart
 /// would be lost to its set, and the second would stop the set's writes.

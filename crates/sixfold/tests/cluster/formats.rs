@@ -375,7 +375,7 @@ fn add_rare_rows(store: &mut Store) {
 
 #[test]
 fn a_backup_in_any_released_format_opens() {
-    for (format, flags) in [(7, &["--replay-old-wal"][..]), (8, &[]), (9, &[]), (10, &[])] {
+    for (format, flags) in [(7, &["--replay-old-wal"][..]), (8, &[]), (9, &[]), (10, &[]), (11, &[])] {
         let stored = unpack(format);
         let servers = Volume::load(&stored.volume_file()).unwrap().addresses().len();
         let (folders, dir) =

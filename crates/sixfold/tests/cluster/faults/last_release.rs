@@ -177,7 +177,7 @@ fn no_disk_is_migrated_beside_an_old_server_and_old_nodes_are_refused_afterwards
     fs::write(cluster.path(0, "file"), "after").unwrap();
     fs::read(cluster.path(1, "file")).unwrap_err();
     fs::write(cluster.path(1, "file"), "by the old mount").unwrap_err();
-    assert!(cluster.log(Node::Client(1)).contains("speaks version 21 of the protocol"));
+    assert!(cluster.log(Node::Client(1)).contains("speaks version 22 of the protocol"));
 
     stop(&cluster, 5);
     fs::write(cluster.volume_file(), old_volume_file).unwrap();

@@ -98,6 +98,18 @@ groups:
         annotations:
           summary: "The disk at {{ $labels.instance }} has {{ $value | humanizePercentage }} left."
           runbook: A full volume
+      - alert: SixfoldSnapshotsWereDeleted
+        expr: increase(sixfold_client_snapshots_deleted_for_room_total[1d]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The server at {{ $labels.instance }} has deleted scheduled snapshots for room. sixfold status names them."
+          runbook: A full volume
+      - alert: SixfoldScheduleHasStopped
+        expr: max(increase(sixfold_client_schedule_stops_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The schedule takes no snapshots. It needs five servers of each set, and room on them."
+          runbook: A full volume
       - alert: SixfoldFlashIsNearlyFull
         expr: sixfold_server_flash_free_bytes / sixfold_server_flash_bytes < 0.1 and on (instance) sixfold_drive_bytes
         for: 1h

@@ -302,6 +302,7 @@ impl Client {
                     let is_coming =
                         lack != LogError::Full(set) || Box::pin(self.has_closed_nameless(set)).await;
                     if !is_coming || waited >= ROOM_WAIT_MAX {
+                        self.count(|stats| stats.refusals_for_room += 1);
                         return Err(LogError::Full(set).into());
                     }
                     self.count(|stats| stats.waits_for_room += u64::from(waited.is_zero()));
@@ -380,6 +381,10 @@ impl Client {
     pub(crate) fn draw(&self) -> u64 {
         let id = self.new_id();
         xxhash_rust::xxh3::xxh3_64_with_seed(&id.counter.to_le_bytes(), id.client.0)
+    }
+
+    pub(crate) fn refusals_for_room(&self) -> u64 {
+        self.shared.stats.lock().refusals_for_room
     }
 
     pub(crate) fn count(&self, count: impl FnOnce(&mut Stats)) {

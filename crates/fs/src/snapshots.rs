@@ -7,9 +7,12 @@
 pub(crate) mod cut;
 mod diff;
 mod reader;
+mod reading;
 mod restore;
+mod room;
 mod schedule;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -20,9 +23,11 @@ use sixfold_protocol::{InodeId, STRIPE, ServerId, SetId, wire};
 
 pub use self::diff::{Change, diff};
 pub use self::reader::Reader;
+pub use self::reading::Reading;
 pub use self::restore::{Restored, restore};
-pub use self::schedule::{USUAL_INTERVAL, format_time, scheduled_name};
-pub use crate::ops::{Catalog, Snapshot};
+pub use self::room::RoomMaker;
+pub use self::schedule::{Scheduler, USUAL_INTERVAL, format_time, scheduled_name};
+pub use crate::ops::{Catalog, GoneForRoom, Snapshot};
 use crate::ops::{EditCatalog, Operation, ReadCatalog};
 use crate::{Client, Conflict, Error, LogError, Result};
 
@@ -78,25 +83,34 @@ pub async fn set_interval(client: &Client, interval: Duration) -> Result<Catalog
 
 /// About how much data deleting a snapshot would free, as of the servers' last checkpoints. Gives nothing if a set cannot tell.
 pub async fn own_bytes(client: &Client, era: Era) -> Option<u64> {
-    let on_server = async |server: ServerId| {
-        let (mut from, mut stripes) = (Some((era.next(), InodeId(0))), 0);
-        while let Some(start) = from {
-            let Ok(Answer::Held(count, next)) = client.ask(server, Query::Held(era, start)).await else {
-                return None;
-            };
-            (from, stripes) = (next, stripes + count);
-        }
-        Some(stripes * STRIPE as u64)
-    };
     let on_set = async |set: SetId| {
         for server in set.servers() {
-            if let Some(bytes) = on_server(server).await {
-                return Some(bytes);
+            if let Some(stripes) = held_stripes(client, server, era..era.next(), u64::MAX).await {
+                return Some(stripes * STRIPE as u64);
             }
         }
         None
     };
     join_all(Vec::from_iter(cut::sets(client).map(on_set))).await.into_iter().sum()
+}
+
+/// Counts the stripes that deleting the snapshots of some eras would free, but stops once it has `enough`.
+async fn held_stripes(client: &Client, server: ServerId, eras: Range<Era>, enough: u64) -> Option<u64> {
+    let (mut from, mut stripes) = (Some((eras.start.next(), InodeId(0))), 0);
+    while let Some(start) = from.filter(|_| stripes < enough) {
+        let Ok(Answer::Held(count, next)) = client.ask(server, Query::Held(eras.clone(), start)).await else {
+            return None;
+        };
+        (from, stripes) = (next, stripes + count);
+    }
+    Some(stripes)
+}
+
+/// The only way in which the servers delete snapshots of their own accord. It spares those that are being read or restored.
+async fn expire(client: &Client, mut eras: Vec<Era>, for_room_of: Option<SetId>) -> Result<Catalog> {
+    let stays = reading::stays(client).await?;
+    eras.retain(|era| !stays.contains_key(era));
+    edit(client, EditCatalog::Expire { eras, for_room_of }).await
 }
 
 /// Tells a set's servers which eras are dead, in case they have missed that. An era that was `unlisted` at the last call, and

@@ -6,6 +6,12 @@ sixfold_log::counts! {
     log: sixfold_log::Stats;
     /// Calls that waited for the servers to free the space of overwritten or deleted data.
     waits_for_room,
+    /// Calls that were refused for lack of room.
+    refusals_for_room,
+    /// Scheduled snapshots that this server has deleted for room.
+    snapshots_deleted_for_room,
+    /// Looks at the schedule of snapshots that have found it stopped.
+    schedule_stops,
     /// Attempts at transactions that met a conflict, and were made again.
     transactions_retried,
     /// Replaces and unlinks that took a place behind another.

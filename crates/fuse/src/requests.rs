@@ -422,6 +422,7 @@ impl Filesystem for Requests {
 
     fn releasedir(&self, request: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
         if is_frozen(ino) {
+            self.mount.snapshots.close(ino);
             return reply.ok();
         }
         self.mount.tree.close_directory(ino);

@@ -20,7 +20,7 @@ use sixfold_fs::access_list::Access;
 use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_fs::item::{DirEntry, NAME_BYTES_MAX, NTACL, Name};
 use sixfold_fs::ops::{GetXattr, ListXattrs, Listed, Operation, ReadLink, Seek};
-use sixfold_fs::snapshots::{Reader, catalog};
+use sixfold_fs::snapshots::{Reader, Reading, catalog};
 use sixfold_fs::{Client, Error, Open, Rights};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::id::Era;
@@ -46,8 +46,15 @@ pub(crate) fn is_folder(dir: INodeNo, name: &OsStr) -> bool {
 pub(crate) struct Snapshots {
     reader: Reader,
     nodes: Mutex<HashMap<INodeNo, Node>>,
-    /// Each keeps a sealed file for a program, if its tree is removed.
-    opens: Mutex<HashMap<INodeNo, Vec<Open>>>,
+    opens: Mutex<HashMap<INodeNo, Vec<Hold>>>,
+}
+
+/// What keeps an open file for its program.
+enum Hold {
+    /// Its tree may be removed.
+    Sealed { _open: Open },
+    /// Its snapshot may expire.
+    Snapshot { _reading: Reading },
 }
 
 #[derive(Clone)]
@@ -264,10 +271,13 @@ impl Dispatcher {
                 return Err(mount.snapshots.refusal(number).into());
             }
             if number != FOLDER {
-                mount.allowed(number, caller, rights).await?;
-            }
-            if let Some(open) = mount.snapshots.sealed_file(number).map(|inode| mount.client.open(inode)) {
-                mount.snapshots.opens.lock().entry(number).or_default().push(open);
+                let hold = match mount.allowed(number, caller, rights).await? {
+                    Node { era: Some(era), .. } => {
+                        Hold::Snapshot { _reading: mount.snapshots.reader.hold(era) }
+                    }
+                    Node { inode, .. } => Hold::Sealed { _open: mount.client.open(inode) },
+                };
+                mount.snapshots.opens.lock().entry(number).or_default().push(hold);
             }
             Ok((FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH))
         });

@@ -62,9 +62,12 @@ impl Query {
             {
                 Role::Client
             }
-            Self::Health | Self::Report(_) | Self::Frozen(..) | Self::ReadFrozen(..) | Self::Uses(None) => {
-                Role::ReadOnly
-            }
+            Self::Health
+            | Self::Report(_)
+            | Self::Frozen(..)
+            | Self::ReadFrozen(..)
+            | Self::Reading(..)
+            | Self::Uses(None) => Role::ReadOnly,
             Self::Greet(_)
             | Self::Testimony
             | Self::Ledger(_)
@@ -75,6 +78,7 @@ impl Query {
             | Self::Owed(_)
             | Self::Kept(..)
             | Self::Uses(Some(_))
+            | Self::ExpectRoom(_)
             | Self::Probe(_)
             | Self::Surrender(_) => Role::Server(ServerId(0)),
             Self::AntiEntropy
@@ -92,6 +96,7 @@ impl Query {
             | Self::Eras(_)
             | Self::Cut(..)
             | Self::Held(..)
+            | Self::Readers
             | Self::RecoveryEntry(_)
             | Self::Activity
             | Self::Claims(_)

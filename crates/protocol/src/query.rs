@@ -1,5 +1,6 @@
 //! Questions that need no lock. Servers ask them of each other to heal, and operators to see.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -123,8 +124,14 @@ pub enum Query {
     Kept(InodeId, Era),
     /// Reads part of an inode at exactly this version, which may be kept for a snapshot. The answer is [`Answer::Copied`].
     ReadFrozen(InodeId, Version, Want),
-    /// Asks how many stripes only the snapshot of this era holds, among the next versions that were left from this era and inode on.
-    Held(Era, (Era, InodeId)),
+    /// Asks how many stripes only the snapshots of these eras hold, among the next versions that were left from this era and inode on.
+    Held(Range<Era>, (Era, InodeId)),
+    /// Tells a server of set 0 that a snapshot is being read, and whether its reader has just been refused a write for lack of room.
+    Reading(Era, bool),
+    /// Asks a server of set 0 for how long each snapshot must stay for its readers.
+    Readers,
+    /// Says whether a snapshot may soon go for room, so that the writers of a full set wait for that.
+    ExpectRoom(bool),
     /// Asks what each project takes of the server's set. A server may also say which are overdrawn, for its sessions to hear.
     Uses(Option<Box<Overdrawn>>),
     /// Asks for the recovery entry that the server has prepared on an inode.
@@ -141,6 +148,13 @@ pub enum Query {
     Probe(Bytes),
     /// Passes on what a client could not tell the server itself.
     Surrender(Surrender),
+}
+
+/// What a set has, if its servers have these amounts. A write needs five of them, so one that is worse off sets no limit.
+pub fn of_write_quorum(amounts: impl IntoIterator<Item = u64>) -> Option<u64> {
+    let mut amounts = Vec::from_iter(amounts);
+    amounts.sort_unstable();
+    amounts.get(amounts.len().saturating_sub(crate::WRITE_QUORUM)).copied()
 }
 
 /// What one [`Query::Copy`] would ask for.
@@ -197,6 +211,8 @@ pub enum Answer {
     Eras(Eras),
     /// To [`Query::Frozen`].
     Frozen(Box<Frozen>),
+    /// To [`Query::Readers`].
+    Readers(BTreeMap<Era, Duration>),
     /// To [`Query::Held`]: the stripes, and where to go on.
     Held(u64, Option<(Era, InodeId)>),
     /// To [`Query::Uses`].
@@ -349,6 +365,18 @@ pub struct Health {
     /// The room for new data there.
     #[serde(default)]
     pub flash_free_bytes: u64,
+    /// The room for new data on flash and drives together, whether or not a write could begin now.
+    #[serde(default)]
+    pub room_bytes: u64,
+    /// How much of its reserve is used, which must be freed before there is any room.
+    #[serde(default)]
+    pub overdrawn_bytes: u64,
+    /// Some room may be on its way back.
+    #[serde(default)]
+    pub is_freeing: bool,
+    /// It has yet to drop all the versions of the snapshots that have been deleted.
+    #[serde(default)]
+    pub is_sweeping: bool,
 }
 
 impl Health {
@@ -391,9 +419,14 @@ impl Health {
         self.space.free_bytes < FULL_BYTES_MAX.min(self.space.total_bytes / FULL_SHARE)
     }
 
+    /// What can be written to it. A full flash that its drives are emptying only delays that.
+    pub fn usable_bytes(&self) -> u64 {
+        if self.space.reclaiming { self.room_bytes } else { self.space.free_bytes }
+    }
+
     /// Whether it is time to delete files or add a set.
     pub fn is_nearly_full(&self) -> bool {
-        self.space.free_bytes < self.space.total_bytes / NEARLY_FULL_SHARE
+        self.usable_bytes() < self.space.total_bytes / NEARLY_FULL_SHARE
     }
 
     /// Whether it has drives, and so little flash left that they have to take small files too.

@@ -21,6 +21,15 @@ pub const PAUSE: Duration = Duration::from_millis(250);
 /// The longest pause that a cut can ask for. Entries wait for a good deal longer before their leaders give them up.
 pub const PAUSE_MAX: Duration = Duration::from_secs(2);
 
+/// Whoever reads a snapshot says so this often.
+pub const READING_TOLD_EVERY: Duration = Duration::from_secs(2);
+/// A snapshot that nobody has spoken for in this time is not being read just now.
+pub const READING_PAUSES_AFTER: Duration = Duration::from_secs(5);
+/// A scheduled snapshot stays this long after it was last read. A writer that waits for its room waits longer.
+pub const STAYS_AFTER_READING: Duration = Duration::from_secs(20);
+/// It stays this long if its reader ran out of room, since a copy from it is then likely to be incomplete.
+pub const STAYS_AFTER_REFUSAL: Duration = Duration::from_secs(24 * 3600);
+
 impl Era {
     /// The era after this one.
     #[must_use]

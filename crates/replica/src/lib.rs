@@ -26,6 +26,7 @@ mod parked;
 mod peer_limits;
 mod peering;
 mod queries;
+mod readers;
 mod reads;
 mod references;
 mod relays;

@@ -54,6 +54,7 @@ use crate::laggards::Findings;
 use crate::parked::Waiting;
 use crate::peer_limits::{Footprint, PeerLimits, Resource};
 use crate::peering::Peering;
+use crate::readers::Readers;
 use crate::roll_call::RollCall;
 use crate::room::Room;
 use crate::sessions::{OpenSessions, Sessions};
@@ -87,6 +88,7 @@ pub(crate) struct ServerState {
     limits: PeerLimits,
     shard: Shard,
     room: Room,
+    readers: Readers,
     overdrawn: Option<Box<sixfold_protocol::project::Overdrawn>>,
     findings: Findings,
     /// The queueing delay that pongs tell of, and what they say for the home.
@@ -131,6 +133,7 @@ impl ServerState {
             limits: PeerLimits::new(limits),
             shard: Shard::new(limits, now),
             room: Room::default(),
+            readers: Readers::new(now),
             overdrawn: None,
             findings: Findings::default(),
             queue: Duration::ZERO,
@@ -407,7 +410,12 @@ impl ServerState {
     pub(crate) fn health(&mut self) -> Health {
         self.shard.review_damage(&mut context!(self));
         let sync_age = self.shard.jobs.any_sync_age(self.now);
-        operator::health(&context!(self), &self.shard.backlog, sync_age)
+        operator::health(
+            &context!(self),
+            &self.shard.backlog,
+            sync_age,
+            self.shard.acceptor.chores.has_to_sweep(),
+        )
     }
 
     pub(crate) fn test_disk(&mut self) {

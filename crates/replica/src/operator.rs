@@ -13,7 +13,8 @@ use crate::heal::Backlog;
 use crate::locks::LockTable;
 use crate::queries::as_many_as_fit;
 
-pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Health {
+pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration, is_sweeping: bool) -> Health {
+    let (room_bytes, overdrawn_bytes) = cx.store.balance();
     let (held, (flash_bytes, flash_free_bytes)) = (cx.store.stats().held, cx.store.flash_space());
     Health {
         participation: cx.peering.participation(),
@@ -56,6 +57,10 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration) -> Hea
         stored_bytes: cx.store.stored_bytes(),
         flash_bytes,
         flash_free_bytes,
+        room_bytes,
+        overdrawn_bytes,
+        is_freeing: cx.room.is_freeing(cx.store, cx.now),
+        is_sweeping,
         reads_fail: cx.store.reads_fail(),
         space: cx.room.space(cx.store, cx.now),
     }

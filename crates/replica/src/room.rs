@@ -25,6 +25,8 @@ const NEWS_GAP: Duration = Duration::from_secs(1);
 pub(crate) struct Room {
     /// Until then, data that clients have deleted may not have reached the store's reclaiming yet.
     expected_by: Instant,
+    /// Until then, a snapshot may be deleted for room. That is assumed when the room runs out, until a server has looked.
+    snapshot_may_go_by: Instant,
     /// What every open session was last told: whether data had no room, whether names had none, whether anything had any,
     /// whether space was coming back, and whether streams were held.
     announced: [bool; 5],
@@ -38,8 +40,18 @@ pub(crate) struct Room {
 impl Room {
     pub(crate) fn space(&self, store: &Store, now: Instant) -> Space {
         let space = store.space();
-        let is_expected = space.free_bytes == 0 && now < self.expected_by;
+        let is_expected = space.free_bytes == 0 && now < self.expected_by.max(self.snapshot_may_go_by);
         Space { reclaiming: space.reclaiming || is_expected, ..space }
+    }
+
+    /// Whether room may come back although no more snapshots go.
+    pub(crate) fn is_freeing(&self, store: &Store, now: Instant) -> bool {
+        store.is_freeing() || now < self.expected_by
+    }
+
+    pub(crate) fn expect_snapshot(&mut self, may_go: bool, now: Instant) {
+        self.snapshot_may_go_by = if may_go { now + FREED_WITHIN } else { now };
+        self.note_change();
     }
 
     /// Notes that some data is about to be deleted.
@@ -65,6 +77,10 @@ impl Room {
         outbox: &mut Outbox,
         now: Instant,
     ) {
+        let [was_full, ..] = self.announced;
+        if !was_full && !store.ledger().eras().live.is_empty() && store.space().free_bytes == 0 {
+            self.expect_snapshot(true, now);
+        }
         self.may_have_changed = false;
         let space = self.space(store, now);
         let news = [

@@ -164,7 +164,7 @@ impl Page {
             ("tombstones", "Deleted inodes that it has yet to erase", stats.store.held.tombstones),
             ("sessions", "Clients that are connected to it", health.sessions),
             ("disk_bytes", "The size of its disk", health.space.total_bytes),
-            ("free_bytes", "The room that is left for new data", health.space.free_bytes),
+            ("free_bytes", "The room that is left for new data", health.usable_bytes()),
             ("flash_bytes", "The size of its data folder's disk, without its drives", health.flash_bytes),
             ("flash_free_bytes", "The room that is left for new data there", health.flash_free_bytes),
             ("stored_bytes", "The fragments that it has", health.stored_bytes),

@@ -200,7 +200,7 @@ fn names_in(path: &Path) -> Result<Vec<Name>> {
 
 async fn diff(client: Client, [old, new]: [String; 2], path: PathBuf, json: bool) -> Result<()> {
     let (eras, reader) = ([find(&client, &old).await?, find(&client, &new).await?], Reader::new(&client));
-    let above = names_in(&path)?;
+    let (above, _readings) = (names_in(&path)?, eras.map(|era| reader.hold(era)));
     let tops = [reader.walk(eras[0], &above).await?, reader.walk(eras[1], &above).await?];
     ensure!(
         tops.into_iter().flatten().any(InodeId::is_directory),

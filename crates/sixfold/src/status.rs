@@ -1,6 +1,7 @@
 //! `sixfold status`: whether the data is safe, what is degraded, and what to do next.
 
 mod drives;
+mod snapshots;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -13,7 +14,7 @@ use sixfold_protocol::admission::Admission;
 use sixfold_protocol::drive::DriveState;
 use sixfold_protocol::generation::Loss;
 use sixfold_protocol::message::Participation;
-use sixfold_protocol::query::Health;
+use sixfold_protocol::query::{Health, of_write_quorum};
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{DATA_FRAGMENTS, FORGETFUL_MAX, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
@@ -38,6 +39,9 @@ pub(crate) fn run(args: &Inquiry) -> Result<()> {
     let callers = Callers::new(&activities);
     report.versions = Versions::new(up.into_iter().zip(&activities), &callers, survey.client_id());
     report.advice.extend(callers.advice_on_lost_locks());
+    if report.sets[0].condition < Condition::Mending {
+        report.snapshots = snapshots::Snapshots::of(&survey);
+    }
     process::report(&report, args.json)?;
     if let Some(set) =
         report.sets.iter().filter(|set| set.condition != Condition::Healthy).max_by_key(|set| set.condition)
@@ -107,6 +111,7 @@ struct Report {
     condition: Condition,
     sets: Vec<Set>,
     versions: Versions,
+    snapshots: snapshots::Snapshots,
     advice: Vec<String>,
 }
 
@@ -114,7 +119,7 @@ struct Report {
 struct Set {
     id: SetId,
     condition: Condition,
-    /// The space left for files. Every stripe needs all six servers, so the fullest server sets the limit.
+    /// The space left for files. A write needs five servers, so the fullest of the best five sets the limit.
     free_bytes: Option<u64>,
     servers: Vec<Server>,
 }
@@ -148,6 +153,7 @@ impl Report {
             advice: advice(&sets),
             sets,
             versions: Versions::default(),
+            snapshots: Default::default(),
         }
     }
 }
@@ -157,6 +163,7 @@ impl Set {
         let up = || servers.iter().filter_map(|server| server.health.as_ref());
         let (voters, complete) =
             (up().filter(|it| it.takes_changes()).count(), up().filter(|it| it.counts_for_reads()).count());
+        let with_room = up().filter(|it| it.takes_changes() && !it.is_full()).count();
         let condition = match voters {
             _ if up().any(|health| health.salvage.is_some()) => Condition::Mending,
             _ if up().any(|health| health.dispute.is_some()) => Condition::Stopped,
@@ -170,13 +177,13 @@ impl Set {
             ..WRITE_QUORUM => Condition::ReadOnly,
             _ if up().filter(|it| it.awaited_set.is_some()).count() >= SET_SIZE / 2 => Condition::Unsure,
             _ if up().any(|health| health.count_beyond_repair() > 0) => Condition::Damaged,
-            _ if up().any(Health::is_full) => Condition::Full,
-            WRITE_QUORUM => Condition::Degraded,
+            _ if with_room < WRITE_QUORUM => Condition::Full,
+            _ if with_room == WRITE_QUORUM => Condition::Degraded,
             _ if servers.iter().all(|server| server.in_sync) => Condition::Healthy,
             _ => Condition::Healing,
         };
         let free_bytes =
-            up().map(|health| health.space.free_bytes.saturating_mul(DATA_FRAGMENTS as u64)).min();
+            of_write_quorum(up().map(|health| health.usable_bytes().saturating_mul(DATA_FRAGMENTS as u64)));
         Self { id, condition, free_bytes, servers }
     }
 
@@ -401,7 +408,7 @@ impl fmt::Display for Report {
         let (name, meaning) = self.condition.words();
         write!(f, "Volume {} is {name}. {meaning}", self.volume)?;
         self.sets.iter().try_for_each(|set| write!(f, "\n{set}"))?;
-        write!(f, "{}", self.versions)?;
+        write!(f, "{}{}", self.versions, self.snapshots)?;
         self.advice.iter().try_for_each(|advice| write!(f, "\nNext: {advice}"))
     }
 }

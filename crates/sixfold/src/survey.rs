@@ -1,11 +1,13 @@
 //! Queries servers on behalf of the commands that inspect a volume.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use futures::future::{Either, select};
 use sixfold_cluster::{Access, Connection, Options, Volume};
 use sixfold_fs::Client;
 use sixfold_fs::LogError;
@@ -54,6 +56,21 @@ impl Survey {
     /// The newest description that is known. It can gain servers, and never loses any.
     pub(crate) fn volume(&self) -> Volume {
         self.connection.volume()
+    }
+
+    /// Runs a task that may meet an outage, and gives it up if it hangs.
+    pub(crate) fn briefly<T: Send + 'static, F>(&self, task: impl FnOnce(Client) -> F) -> Option<T>
+    where
+        F: Future<Output = Option<T>> + Send + 'static,
+    {
+        let client = self.connection.client().clone();
+        let task = task(client.clone());
+        self.connection.block_on(async move {
+            match select(pin!(task), pin!(client.sleep(HANGS_AFTER))).await {
+                Either::Left((outcome, _)) => outcome,
+                Either::Right(_) => None,
+            }
+        })
     }
 
     pub(crate) fn servers(&self) -> Vec<ServerId> {

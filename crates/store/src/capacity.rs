@@ -54,6 +54,11 @@ impl Capacity {
         self.space.free_bytes.saturating_sub(self.reserve_bytes() + self.purge_bytes)
     }
 
+    /// How much must be freed before there is any room for new data.
+    pub(crate) fn overdrawn_bytes(self) -> u64 {
+        (self.reserve_bytes() + self.purge_bytes).saturating_sub(self.space.free_bytes)
+    }
+
     /// The room for names and file locks.
     pub(crate) fn spare_bytes(self) -> u64 {
         self.space.free_bytes.saturating_sub(self.reserve_bytes() / 4 * 3 + self.purge_bytes)

@@ -612,7 +612,19 @@ impl Store {
         (self.capacity.total_bytes(), self.unclaimed().free_bytes())
     }
 
-    /// The room for new data, which leaves out the reserve.
+    /// The room for new data on flash and drives together, and how much of the reserve is used beyond that. One of them is 0.
+    pub fn balance(&self) -> (u64, u64) {
+        let (room, overdrawn) =
+            (self.flash_space().1 + self.drives.space().1, self.unclaimed().overdrawn_bytes());
+        (room.saturating_sub(overdrawn), overdrawn.saturating_sub(room))
+    }
+
+    /// Whether some room may be on its way back, on flash or on a drive.
+    pub fn is_freeing(&self) -> bool {
+        self.is_reclaiming() || self.drives.has_dead()
+    }
+
+    /// What a write that begins now may use, which leaves out the reserve.
     pub fn space(&self) -> Space {
         let (total_bytes, free_bytes) = self.flash_space();
         let (spare_bytes, exhausted) = (self.unclaimed().spare_bytes(), !self.unclaimed().is_above_floor());

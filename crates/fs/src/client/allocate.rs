@@ -41,8 +41,8 @@ impl Client {
                 && let Some(answer) = answers.next().await
             {
                 if let Ok(Answer::Health(health)) = answer {
-                    with_room += usize::from(health.space.free_bytes >= share);
-                    lacking += usize::from(health.space.free_bytes < share);
+                    with_room += usize::from(health.usable_bytes() >= share);
+                    lacking += usize::from(health.usable_bytes() < share);
                     too_small += usize::from(health.space.total_bytes < share);
                 }
             }

@@ -1,5 +1,6 @@
 //! The catalog of snapshots. It is an item of set 0's counter, which no mount may lock.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::snapshot::{Eras, SNAPSHOTS_MAX};
 use sixfold_protocol::validate::{Checked, Sender, ensure};
-use sixfold_protocol::{InodeId, WallTime, wire};
+use sixfold_protocol::{InodeId, SetId, WallTime, wire};
 
 use super::{Operation, Step, View};
 use crate::item::Family;
@@ -17,6 +18,11 @@ use crate::{Conflict, Error};
 
 /// The most bytes in a snapshot's name.
 pub const SNAPSHOT_NAME_BYTES_MAX: usize = 64;
+
+/// The catalog remembers so many of the snapshots that have gone for room.
+const GONE_FOR_ROOM_MAX: usize = 64;
+/// It remembers so many unfinished restores of each snapshot.
+const RESTORES_MAX: usize = 16;
 
 /// A snapshot of the volume.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -39,6 +45,14 @@ impl Snapshot {
     }
 }
 
+/// A scheduled snapshot that was deleted to keep a set writable.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct GoneForRoom {
+    pub snapshot: Snapshot,
+    pub set: SetId,
+    pub deleted_at: WallTime,
+}
+
 /// All the snapshots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Catalog {
@@ -48,12 +62,25 @@ pub struct Catalog {
     pub snapshots: Vec<Snapshot>,
     /// The time between scheduled snapshots, if an administrator has chosen one. Zero turns them off.
     pub interval: Option<Duration>,
+    /// The trees whose restores from scheduled snapshots have begun, and have not been completed.
+    pub restores: BTreeSet<(Era, InodeId)>,
+    /// The latest is last.
+    pub gone_for_room: Vec<GoneForRoom>,
 }
 
 impl Catalog {
     /// The snapshot with this name.
     pub fn find(&self, name: &[u8]) -> Option<&Snapshot> {
         self.snapshots.iter().find(|snapshot| snapshot.name.as_bytes() == name)
+    }
+
+    /// Whether the servers may delete a snapshot of their own accord, unless somebody is reading it.
+    pub fn may_expire(&self, snapshot: &Snapshot) -> bool {
+        snapshot.is_scheduled && self.count_restores(snapshot.era) == 0
+    }
+
+    fn count_restores(&self, era: Era) -> usize {
+        self.restores.range((era, InodeId(0))..(era.next(), InodeId(0))).count()
     }
 
     /// What the servers need to know of it.
@@ -101,7 +128,19 @@ pub enum EditCatalog {
     Publish(Snapshot),
     /// Gives up on the cuts of all eras below this one that have not been published.
     Abandon(Era),
+    /// An administrator's word.
     Delete(Vec<Era>),
+    /// Deletes those that [may expire](Catalog::may_expire), because they are old or because a set needs their room.
+    Expire {
+        eras: Vec<Era>,
+        for_room_of: Option<SetId>,
+    },
+    /// Keeps a snapshot from expiring, from the beginning of a restore until one of the same tree is complete.
+    NoteRestore {
+        era: Era,
+        top: InodeId,
+        is_complete: bool,
+    },
     Schedule(Duration),
 }
 
@@ -120,7 +159,11 @@ impl Operation for EditCatalog {
             Self::Publish(Snapshot { era: _, name, taken_at: _, is_scheduled: _ }) => {
                 ensure(Snapshot::is_name(name), "that is no name for a snapshot")
             }
-            Self::Abandon(_) | Self::Delete(_) | Self::Schedule(_) => Ok(()),
+            Self::Abandon(_)
+            | Self::Delete(_)
+            | Self::Expire { .. }
+            | Self::NoteRestore { .. }
+            | Self::Schedule(_) => Ok(()),
         }
     }
 
@@ -140,7 +183,26 @@ impl Operation for EditCatalog {
             Self::Schedule(interval) => new.interval = Some(*interval),
             Self::Abandon(era) => new.decided = old.decided.max(*era),
             Self::Delete(eras) => new.snapshots.retain(|snapshot| !eras.contains(&snapshot.era)),
+            Self::Expire { eras, for_room_of } => {
+                for snapshot in
+                    new.snapshots.extract_if(.., |it| eras.contains(&it.era) && old.may_expire(it))
+                {
+                    new.gone_for_room.extend(for_room_of.map(|set| GoneForRoom {
+                        snapshot,
+                        set,
+                        deleted_at: inode.wall(),
+                    }));
+                }
+                new.gone_for_room.drain(..new.gone_for_room.len().saturating_sub(GONE_FOR_ROOM_MAX));
+            }
+            &Self::NoteRestore { era, top, is_complete: true } => _ = new.restores.remove(&(era, top)),
+            // With more than can be told apart, no restore will end the stay.
+            &Self::NoteRestore { era, .. } if old.count_restores(era) >= RESTORES_MAX => {
+                _ = new.restores.insert((era, InodeId::VOLUME))
+            }
+            &Self::NoteRestore { era, top, .. } => _ = new.restores.insert((era, top)),
         }
+        new.restores.retain(|(era, _)| new.snapshots.iter().any(|it| it.era == *era && it.is_scheduled));
         let encoded = Bytes::from(wire::encode(&new));
         if new != old {
             inode.store_item(Family::Catalog.key(&[]), Some(encoded.clone()));

@@ -59,10 +59,7 @@ pub(super) async fn make(client: &Client, era: Era, pause: Duration) -> Result<(
     let round = async |step, counted: Option<&[Vec<ServerId>]>| {
         let in_set = async |set: SetId| {
             let counts = |server: &ServerId| counted.is_none_or(|it| it[usize::from(set.0)].contains(server));
-            for server in set.servers().filter(|server| !counts(server)) {
-                let client = client.clone();
-                client.clone().spawn(async move { _ = client.ask(server, Query::Cut(era, step)).await });
-            }
+            tell_all(client, set.servers().filter(|server| !counts(server)), &Query::Cut(era, step));
             let done =
                 ask_until(client, set.servers().filter(counts), Query::Cut(era, step), WRITE_QUORUM).await;
             Vec::from_iter(done.into_iter().map(|(server, _)| server))
@@ -78,6 +75,14 @@ pub(super) async fn make(client: &Client, era: Era, pause: Duration) -> Result<(
     let is_cut =
         unless_planted!(opened.iter().all(|set| set.len() >= WRITE_QUORUM), "snapshot-publish-any-cut", true);
     if is_cut { Ok(()) } else { Err(LogError::Stalled(InodeId::VOLUME).into()) }
+}
+
+/// Asks all these servers, and waits for none.
+pub(super) fn tell_all(client: &Client, servers: impl Iterator<Item = ServerId>, query: &Query) {
+    for server in servers {
+        let (asker, query) = (client.clone(), query.clone());
+        client.spawn(async move { _ = asker.ask(server, query).await });
+    }
 }
 
 /// Asks all these servers, and waits only until `enough` have been able to answer.

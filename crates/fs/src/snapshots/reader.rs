@@ -12,6 +12,7 @@ use sixfold_log::FrozenReader;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::{IO_BYTES_MAX, InodeId, OpId, unless_planted};
 
+use super::reading::{Reading, Readings};
 use crate::access_list::Access;
 use crate::bookmarks::Bookmarks;
 use crate::inode::{Decider, Intent};
@@ -24,6 +25,8 @@ use crate::{Client, Conflict, Error, InodeState, LogError, Result};
 /// Reads any snapshot, as the superuser. Clones share what they have fetched.
 #[derive(Clone)]
 pub struct Reader {
+    client: Client,
+    readings: Readings,
     objects: FrozenReader<InodeState>,
     bookmarks: Arc<Bookmarks>,
 }
@@ -31,7 +34,13 @@ pub struct Reader {
 impl Reader {
     /// A reader that has fetched nothing.
     pub fn new(client: &Client) -> Self {
-        Self { objects: FrozenReader::new((**client).clone()), bookmarks: Arc::default() }
+        let (readings, bookmarks) = Default::default();
+        Self { client: client.clone(), readings, objects: FrozenReader::new((**client).clone()), bookmarks }
+    }
+
+    /// Keeps the servers from deleting a snapshot of their own accord, until some seconds after the result is dropped.
+    pub fn hold(&self, era: Era) -> Reading {
+        self.readings.begin(&self.client, era)
     }
 
     /// Runs a read on an inode as the snapshot of an era has it. It gives [`Error::Gone`] if the snapshot lacks that inode, or has been deleted.

@@ -14,7 +14,7 @@ use super::Reader;
 use crate::access_list::{Access, ListKind};
 use crate::inode::{Attrs, Kind};
 use crate::item::Name;
-use crate::ops::{GetXattr, ListXattrs, ReadLink, SetAttrs, SetList, SetTime};
+use crate::ops::{EditCatalog, GetXattr, ListXattrs, ReadLink, SetAttrs, SetList, SetTime};
 use crate::{Client, DEPTH_MAX, Error, LogError, NewInode, Rename, Result};
 
 /// So many files of a directory are copied at once, and so many pieces of each.
@@ -42,7 +42,23 @@ struct Restore<'a> {
 }
 
 /// Copies an inode of a snapshot, and all below it, to a name in a directory. With no name, it fills that directory.
+///
+/// The snapshot then does not expire until a restore of that inode is complete.
 pub async fn restore(
+    client: &Client,
+    reader: &Reader,
+    (era, top): (Era, InodeId),
+    to: (InodeId, Option<Name>),
+) -> Result<Restored> {
+    let note = |is_complete| super::on_catalog(client, EditCatalog::NoteRestore { era, top, is_complete });
+    let _reading = reader.hold(era);
+    note(false).await?;
+    let restored = copy_tree(client, reader, (era, top), to).await?;
+    note(true).await?;
+    Ok(restored)
+}
+
+async fn copy_tree(
     client: &Client,
     reader: &Reader,
     (era, old): (Era, InodeId),

@@ -5,10 +5,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sixfold_protocol::WallTime;
 use sixfold_protocol::id::Era;
+use sixfold_protocol::{Instant, SetId, WallTime};
 
-use super::{Catalog, Snapshot};
+use super::{Catalog, Snapshot, catalog, expire, room, take};
+use crate::{Client, Result};
 
 /// The time between two snapshots, unless an administrator has chosen another.
 pub const USUAL_INTERVAL: Duration = Duration::from_secs(15 * 60);
@@ -19,7 +20,49 @@ const HOUR: i128 = 3600 * 1_000_000_000;
 /// The first snapshot of each of so many latest hours, days and weeks stays too, counting only those that have any.
 const PERIODS: [(i128, usize); 3] = [(HOUR, 24), (24 * HOUR, 14), (7 * 24 * HOUR, 4)];
 
+/// The schedule has stopped once a snapshot is this late.
+const STOPPED_AFTER: Duration = Duration::from_secs(120);
+
+/// One server's part in the schedule.
+#[derive(Default)]
+pub struct Scheduler {
+    /// The latest scheduled snapshot, and since when the next has been due.
+    due: Option<(Option<Era>, Instant)>,
+}
+
+impl Scheduler {
+    /// Takes the next snapshot if it has been due for `patience`, and thins out the old ones.
+    pub async fn look(
+        &mut self,
+        client: &Client,
+        listed: &Catalog,
+        has_schedule: bool,
+        patience: Duration,
+    ) -> Result<()> {
+        let (latest, now) = (listed.scheduled().next_back().map(|it| it.era), client.now());
+        let is_due = listed.interval(has_schedule).is_some_and(|it| listed.is_due(it, client.wall()));
+        self.due = is_due.then(|| self.due.filter(|(after, _)| *after == latest).unwrap_or((latest, now)));
+        let Some(late) = self.due.map(|(_, since)| now - since) else { return Ok(()) };
+        client.count(|stats| stats.schedule_stops += u64::from(late >= STOPPED_AFTER));
+        if late >= patience && client.is_writable(SetId(0)) && !room::is_any_set_short(client).await {
+            take(client, &scheduled_name(client.wall()), true).await?;
+            let surplus = catalog(client).await?.surplus();
+            if !surplus.is_empty() {
+                expire(client, surplus, None).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Catalog {
+    /// When the schedule took its last snapshot, if the next is long overdue.
+    pub fn stopped_since(&self, interval: Duration, now: WallTime) -> Option<WallTime> {
+        let all = self.scheduled().chain(self.gone_for_room.iter().map(|it| &it.snapshot));
+        let last = all.max_by_key(|it| it.era)?.taken_at;
+        (now.0 - last.0 > (interval + STOPPED_AFTER).as_nanos() as i128).then_some(last)
+    }
+
     /// The time between scheduled snapshots, on a volume whose description turns them on or does not.
     pub fn interval(&self, is_on_by_default: bool) -> Option<Duration> {
         self.interval.or(is_on_by_default.then_some(USUAL_INTERVAL)).filter(|interval| !interval.is_zero())

@@ -183,7 +183,7 @@ fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
             slowest.is_none_or(|(peer, lag)| peer.set() == set && lag <= LAG_MAX),
             "a peer's lag is impossible",
         ),
-        Answer::Testimony(_) | Answer::Held(..) | Answer::Uses(_) => Ok(()),
+        Answer::Testimony(_) | Answer::Held(..) | Answer::Readers(_) | Answer::Uses(_) => Ok(()),
         Answer::Debts(debts) => count("the number of debts", debts.len(), PAGE_RECEIPTS_MAX),
         Answer::Arrears(Arrears { lacked, forgiven, is_mending: _ }) => {
             count("the number of debts", lacked.len() + forgiven.len(), PAGE_RECEIPTS_MAX)

@@ -340,7 +340,12 @@ fn query(set: SetId, query: &Query) -> Checked {
         Query::Owed(cursor) => count("the length of a cursor", cursor.len(), 64),
         Query::Eras(told) => eras(told),
         Query::Cut(_, Cut::Announce(pause)) => ensure(*pause <= PAUSE_MAX, "a cut's pause is too long"),
-        Query::Cut(_, Cut::Close | Cut::Open) | Query::Held(..) | Query::Uses(_) => Ok(()),
+        Query::Cut(_, Cut::Close | Cut::Open)
+        | Query::Reading(..)
+        | Query::Readers
+        | Query::ExpectRoom(_)
+        | Query::Uses(_) => Ok(()),
+        Query::Held(eras, _) => ensure(!eras.is_empty(), "no era is given"),
         Query::RecoveryEntry(inode)
         | Query::Claims(inode)
         | Query::Frozen(inode, _)

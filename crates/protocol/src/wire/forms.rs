@@ -161,8 +161,9 @@ forms! {
         32 KeepCopy(0 order: u64), 33 Admit,
         160 CopyMany(0 reads: Vec<Wanted>), 161 Owed(0 cursor: Blob),
         180 Eras(0 eras: Eras), 181 Cut(0 era: Era, 1 step: Cut), 182 Frozen(0 inode: InodeId, 1 era: Era),
-        183 ReadFrozen(0 inode: InodeId, 1 version: Version, 2 want: Want), 184 Held(0 era: Era, 1 from: (Era, InodeId)),
+        183 ReadFrozen(0 inode: InodeId, 1 version: Version, 2 want: Want), 184 Held(0 eras: Range<Era>, 1 from: (Era, InodeId)),
         185 Kept(0 inode: InodeId, 1 era: Era), 186 Uses(0 told: Option<Box<Overdrawn>>),
+        187 Reading(0 era: Era, 1 was_refused: bool), 188 Readers, 189 ExpectRoom(0 is_expected: bool),
         13 Superblock, 14 Holdings(0 scope: Scope), 15 Probe(0 padding: Blob), 16 Surrender(0 surrender: Surrender),
     }
     struct Wanted for query::Wanted { 0 inode: InodeId, 1 oldest: Version, 2 want: Want }
@@ -181,7 +182,7 @@ forms! {
         160 CopiedMany(0 copies: Vec<Option<(Version, Data)>>),
         161 Owed(0 stripes: Vec<(InodeId, Range<u64>)>, 1 cursor: Option<Blob>),
         180 Eras(0 eras: Eras), 181 Frozen(0 frozen: Box<Frozen>), 182 Held(0 stripes: u64, 1 next: Option<(Era, InodeId)>),
-        183 Uses(0 uses: Map<ProjectId, Use>),
+        183 Uses(0 uses: Map<ProjectId, Use>), 184 Readers(0 stays: Map<Era, Duration>),
         20 Testimony(0 testimony: Box<Testimony>), 21 Ledger(0 page: LedgerPage), 22 Debts(0 debts: Vec<OpId>),
         23 Arrears(0 arrears: Arrears), 24 Stints(0 stints: Vec<Stint>), 32 KeptCopy(0 outcome: KeptCopy),
         12 Probed {
@@ -214,7 +215,8 @@ forms! {
         54 dispute: Option<u64>, 55 last_kept_at: Instant,
         60 damaged_stores: Sparse<Vec<String>>, 61 kept_copies: Sparse<Vec<String>>,
         160 drives: Sparse<Vec<DriveHealth>>, 161 stored_bytes: Sparse<u64>, 162 flash_bytes: Sparse<u64>,
-        163 flash_free_bytes: Sparse<u64>,
+        163 flash_free_bytes: Sparse<u64>, 164 room_bytes: Sparse<u64>, 165 overdrawn_bytes: Sparse<u64>,
+        166 is_freeing: Sparse<bool>, 167 is_sweeping: Sparse<bool>,
     }
     struct DriveHealth for crate::drive::DriveHealth {
         0 name: String, 1 state: DriveState, 2 total_bytes: u64, 3 free_bytes: u64, 4 held_bytes: u64, 5 owed_bytes: u64,

@@ -24,6 +24,10 @@ impl Chores {
         self.is_swept = false;
     }
 
+    pub(crate) fn has_to_sweep(&self) -> bool {
+        self.is_sweeping || !self.is_swept
+    }
+
     pub(crate) fn want_recovery(&mut self, inode: InodeId) {
         if !self.recovering.contains(&inode) {
             self.unrecovered.insert(inode);

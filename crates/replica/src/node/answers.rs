@@ -48,12 +48,21 @@ impl ServerState {
             Query::Frozen(inode, era) => frozen::find(&mut context!(self), inode, era)?
                 .map_or(Answer::Unable, |found| Answer::Frozen(Box::new(found))),
             Query::Kept(inode, era) => Answer::Frozen(Box::new(frozen::kept(&mut self.store, inode, era)?)),
-            Query::Held(era, from) if self.peering.is_own_store_intact() => {
+            Query::Held(eras, from) if self.peering.is_own_store_intact() => {
                 let read =
-                    self.store.held_alone(era, from).map(|(stripes, next)| Answer::Held(stripes, next));
+                    self.store.held_alone(eras, from).map(|(stripes, next)| Answer::Held(stripes, next));
                 return self.answer_once_read(link, serial, read, shown);
             }
             Query::Held(..) => Answer::Unable,
+            Query::Reading(era, was_refused) => {
+                self.readers.note(era, was_refused, self.store.ledger().eras(), self.now);
+                Answer::Done
+            }
+            Query::Readers => Answer::Readers(self.readers.stays(self.store.ledger().eras(), self.now)),
+            Query::ExpectRoom(is_expected) => {
+                self.room.expect_snapshot(is_expected, self.now);
+                Answer::Done
+            }
             Query::ReadFrozen(inode, at, want) => {
                 return self.shard.reads.read_frozen(&mut context!(self), link, serial, inode, at, want);
             }

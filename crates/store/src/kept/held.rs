@@ -1,4 +1,6 @@
-//! Counting what deleting a snapshot would free.
+//! Counting what deleting snapshots would free.
+
+use std::ops::Range;
 
 use rangemap::RangeSet;
 use sixfold_protocol::InodeId;
@@ -13,25 +15,27 @@ use crate::storage::Storage;
 /// A page ends once it has read about this many rows.
 const PAGE_ROWS: usize = 20_000;
 
-/// A version goes with the last snapshot that has it, and frees the stripes that the version before does not share.
+/// A version goes with the last snapshot that has it, and frees the stripes that no earlier version which stays can see.
 pub(crate) fn held_alone(
     storage: &Storage,
     eras: &Eras,
-    era: Era,
+    going: Range<Era>,
     (until, inode): (Era, InodeId),
 ) -> Result<(u64, Option<(Era, InodeId)>)> {
-    let last = eras.live.range(era.next()..).next().copied().unwrap_or(Era(u32::MAX));
+    let mut after = Eras { decided: eras.decided.max(going.end), ..eras.clone() };
+    after.live.retain(|era| !going.contains(era));
+    let last = eras.live.range(going.end..).next().copied().unwrap_or(Era(u32::MAX));
     let (mut stripes, mut rows) = (0, 0);
     for keep in
         storage.values::<format::Keep>(row::kept_version(until, inode)..row::kept_version(last, InodeId::END))
     {
         let keep = keep?;
-        let from = keep.metadata.tag.era;
         if rows >= PAGE_ROWS {
             return Ok((stripes, Some((keep.until, keep.inode))));
         }
         rows += 1;
-        if from > era || !eras.are_dead(&(from..era)) {
+        let its_eras = keep.metadata.tag.era..keep.until;
+        if eras.are_dead(&its_eras) || !after.are_dead(&its_eras) {
             continue;
         }
         let Some(row) = storage.get::<format::InodeRow>(&row::inode(keep.inode))? else { continue };
@@ -43,8 +47,13 @@ pub(crate) fn held_alone(
         };
         let mut own: RangeSet<u64> =
             spans_of(&all[place])?.into_iter().filter_map(|it| Some(it.span?.stripes)).collect();
-        if let Some(heir) = all[..place].last().filter(|_| !own.is_empty()) {
-            own = &own & &spans_of(heir)?.into_iter().map(|it| it.stripes).collect();
+        let heir = all[..place].iter().rposition(|kept| !after.are_dead(&kept.eras));
+        if let Some(heir) = heir.filter(|_| !own.is_empty()) {
+            let mut hidden = RangeSet::new();
+            for kept in &all[heir..place] {
+                hidden.extend(spans_of(kept)?.into_iter().map(|it| it.stripes));
+            }
+            own = &own & &hidden;
         }
         stripes += own.iter().map(|stripes| stripes.end - stripes.start).sum::<u64>();
     }

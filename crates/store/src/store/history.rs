@@ -60,10 +60,14 @@ impl Store {
         kept::listed(self.storage.clone(), from, last, limit)
     }
 
-    /// Prepares to count the stripes that only the snapshot of an era holds, in a page of those versions. Also gives where the next begins.
-    pub fn held_alone(&self, era: Era, from: (Era, InodeId)) -> Deferred<(u64, Option<(Era, InodeId)>)> {
+    /// Prepares to count the stripes that only the snapshots of some eras hold, in a page of those versions. Also gives where the next begins.
+    pub fn held_alone(
+        &self,
+        going: std::ops::Range<Era>,
+        from: (Era, InodeId),
+    ) -> Deferred<(u64, Option<(Era, InodeId)>)> {
         let (storage, eras) = (self.storage.clone(), self.ledger.eras().clone());
-        Deferred::new(true, move || kept::held_alone(&storage, &eras, era, from))
+        Deferred::new(true, move || kept::held_alone(&storage, &eras, going, from))
     }
 
     /// The inodes that may have kept versions which the index lacks.

@@ -58,9 +58,10 @@ fn kept_versions_never_change_and_give_all_their_room_back() {
         }
         while let Some(era) = run.rng.choice(run.eras.live.clone()) {
             rest(&mut run.store, &mut run.now);
-            let (said, before) =
-                (run.store.held_alone(era, (era.next(), InodeId(0))).load().unwrap(), run.stripes());
-            run.delete_snapshot(era);
+            let going = Vec::from_iter(run.eras.live.range(era..).copied().take(run.rng.usize(1..4)));
+            let held = run.store.held_alone(era..going.last().unwrap().next(), (era.next(), InodeId(0)));
+            let (said, before) = (held.load().unwrap(), run.stripes());
+            going.into_iter().for_each(|era| run.delete_snapshot(era));
             assert_eq!(said, (before - run.stripes(), None));
             [FILE, OTHER].into_iter().for_each(|inode| run.begin_reads(inode));
             run.finish();

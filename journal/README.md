@@ -190,6 +190,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 
 - [A snapshot is the end of an era](decisions/snapshot-eras.md)
 - [Kept versions are undo layers in the store](decisions/kept-versions.md)
+- [When a scheduled snapshot may go](decisions/expiry.md)
 - [A quota is a number in each inode, and the stores count](decisions/quotas.md)
 - [Stores on a full set](decisions/stores-on-a-full-set.md)
 

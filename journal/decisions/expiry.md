@@ -1,5 +1,7 @@
 # When a scheduled snapshot may go
 
+Status: current.
+
 **The problem.** Release 0.3.0 deleted scheduled snapshots whenever its fullest server had under a tenth free. Independent checks lost data so in seven ways, three with no fault.
 A snapshot is confirmed data, and may go only when that is what keeps a set writable. None of the options below was timed: they were chosen by which loses less.
 

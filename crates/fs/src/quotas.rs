@@ -7,6 +7,7 @@ mod accounts;
 mod labels;
 mod warden;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +17,7 @@ use sixfold_protocol::{InodeId, LogError, wire};
 
 use self::accounts::Accounts;
 pub use self::warden::Warden;
-use crate::ops::{EditQuotas, Label, Operation, ReadQuotas};
+use crate::ops::{EditQuotas, Label, Operation, ReadQuotas, ReadQuotasOfDeleted};
 pub use crate::ops::{Order, Project, Quotas, Report, Stage, UNLIMITED};
 use crate::{Capacity, Client, Error, Result, tree};
 
@@ -73,8 +74,15 @@ pub async fn space_at(client: &Client, inode: InodeId) -> Result<Capacity> {
     }
 }
 
-async fn read(client: &Client) -> Result<Quotas> {
+pub(crate) async fn read(client: &Client) -> Result<Quotas> {
     on_list(client, ReadQuotas).await
+}
+
+/// The last limits of each tree that has a quota, or had one when it was deleted, by its top.
+pub(crate) async fn last_limits(client: &Client) -> Result<BTreeMap<InodeId, Project>> {
+    let (live, deleted) = (read(client).await?, on_list(client, ReadQuotasOfDeleted).await?);
+    let all = deleted.projects.into_values().chain(live.projects.into_values());
+    Ok(all.filter(|it| it.stage != Stage::Ending).map(|it| (it.top, it)).collect())
 }
 
 async fn advance(client: &Client, id: ProjectId, from: Stage, to: Option<Stage>) -> Result<Quotas> {

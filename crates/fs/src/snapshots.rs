@@ -24,7 +24,7 @@ use sixfold_protocol::{InodeId, STRIPE, ServerId, SetId, wire};
 pub use self::diff::{Change, diff};
 pub use self::reader::Reader;
 pub use self::reading::Reading;
-pub use self::restore::{Restored, restore};
+pub use self::restore::{Restored, Target, Unrestored, restore};
 pub use self::room::RoomMaker;
 pub use self::schedule::{Scheduler, USUAL_INTERVAL, format_time, scheduled_name};
 pub use crate::ops::{Catalog, GoneForRoom, Snapshot};

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use sixfold_cluster::{Connection, Options};
 use sixfold_fs::item::Name;
-use sixfold_fs::snapshots::{self, Change, Reader, Restored, Snapshot, format_time, scheduled_name};
+use sixfold_fs::snapshots::{self, Change, Reader, Restored, Snapshot, Target, format_time, scheduled_name};
 use sixfold_fs::{Client, Error};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::id::Era;
@@ -96,7 +96,13 @@ pub(crate) fn run(command: Command) -> Result<()> {
             on(&inquiry.access, |client| diff(client, [old, new], path, inquiry.json))
         }
         Command::Restore { name, path, to, inquiry } => {
-            report(&Copied(on(&inquiry.access, |client| restore(client, name, path, to))?), inquiry.json)
+            let copied = on(&inquiry.access, |client| restore(client, name, path, to))?;
+            report(&copied, inquiry.json)?;
+            ensure!(
+                copied.failed.is_empty(),
+                "the restore is not complete; remove the causes and run it again, or restore those paths elsewhere with --to"
+            );
+            Ok(())
         }
         Command::Schedule { interval, access } => on(&access, |client| schedule(client, interval)),
     }
@@ -224,14 +230,17 @@ async fn diff(client: Client, [old, new]: [String; 2], path: PathBuf, json: bool
     Ok(snapshots::diff(&reader, eras, tops, print).await?)
 }
 
-async fn restore(client: Client, name: String, path: PathBuf, to: Option<PathBuf>) -> Result<Restored> {
+async fn restore(client: Client, name: String, path: PathBuf, to: Option<PathBuf>) -> Result<Copied> {
     let (era, reader) = (find(&client, &name).await?, Reader::new(&client));
     let old = reader.walk(era, &names_in(&path)?).await?;
     let old = old.with_context(|| {
         format!("snapshot {name} has no {}; a path starts at the top of the volume", path.display())
     })?;
-    let to = to.unwrap_or(path);
+    let to = to.unwrap_or(path.clone());
     let (mut above, mut dir) = (names_in(&to)?, InodeId::ROOT);
+    let is_old_place = above == names_in(&path)?;
+    ensure!(is_old_place || above != [".snapshots"], "that name would hide the snapshots; choose another");
+    let top = above.iter().flat_map(|name| [&b"/"[..], name].concat()).collect::<Vec<_>>();
     let last = above.pop();
     for step in above {
         let missing = || {
@@ -248,22 +257,46 @@ async fn restore(client: Client, name: String, path: PathBuf, to: Option<PathBuf
             .with_context(missing)?;
     }
     ensure!(last.is_some() || old.is_directory(), "give the file a name");
-    snapshots::restore(&client, &reader, (era, old), (dir, last))
-        .await
-        .context("the restore is not complete; run it again")
+    let restored =
+        snapshots::restore(&client, &reader, (era, old), Target { dir, name: last, is_old_place }).await;
+    let Restored { names, bytes, existing, unsealed, failed } =
+        restored.context("the restore is not complete; run it again")?;
+    let in_full = |below: &Name| String::from_utf8_lossy(&[&top[..], below].concat()).into_owned();
+    let failed = failed
+        .iter()
+        .map(|(path, cause)| Failure { path: in_full(path), cause: cause.to_string() })
+        .collect();
+    Ok(Copied { names, bytes, existing, unsealed: unsealed.iter().map(in_full).collect(), failed })
 }
 
 #[derive(Serialize)]
-struct Copied(Restored);
+struct Copied {
+    names: u64,
+    bytes: u64,
+    existing: u64,
+    unsealed: Vec<String>,
+    failed: Vec<Failure>,
+}
+
+#[derive(Serialize)]
+struct Failure {
+    path: String,
+    cause: String,
+}
 
 impl fmt::Display for Copied {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Restored { names, bytes, existing } = self.0;
-        write!(f, "Restored {names} files and directories, with {}.", size(bytes))?;
-        if existing > 0 {
+        let Self { names, bytes, existing, unsealed, failed } = self;
+        write!(f, "Restored {names} files and directories, with {}.", size(*bytes))?;
+        if *existing > 0 {
             write!(f, " {existing} exist, and are left as they are; use --to for their old versions.")?;
         }
-        Ok(())
+        for path in unsealed {
+            write!(f, "\n{} was sealed, and its copy is not until you seal it.", printable(path))?;
+        }
+        failed
+            .iter()
+            .try_for_each(|Failure { path, cause }| write!(f, "\nNot restored: {}: {cause}", printable(path)))
     }
 }
 

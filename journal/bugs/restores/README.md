@@ -33,6 +33,7 @@
 - [A mend without room let files be deleted](mend-without-room.md)
 - [A mount refused a set whose disks had gone back in turn](mount-refuses-a-sound-set.md)
 - [A sound set put its new inodes on one that was unsure](new-inodes-on-an-unsure-set.md)
+- [The manual's nightly backup could miss a write for good](nightly-backup-misses-a-write.md)
 - [One old disk brings a removed directory back](old-disk-revives-an-inode.md)
 - [Four old disks, one at a time, bring deleted inodes back](old-disks-in-turn.md)
 - [The quarantine still erased last copies](quarantine-erased-again.md)
@@ -44,7 +45,11 @@
 - [Disks that were replaced in turn set off a mend, and could hide a restore](replaced-disks-stop-a-set.md)
 - [A restart left files without the names that a mend had put off](restart-forgets-a-mend-without-room.md)
 - [A restored set gave a lock two holders, and revived a freed one](restore-and-file-locks.md)
+- [A restored show had lost its quota and its write-behind](restore-drops-the-quota.md)
 - [A backup from before a set was added deleted moved files](restore-from-before-a-set.md)
+- [A restore put private files into a folder that had been made again for all](restore-makes-private-files-public.md)
+- [A restore split a file that had kept one of its names](restore-splits-hard-links.md)
+- [One name that could not be made ended a whole restore](restore-stops-at-a-sealed-tree.md)
 - [Removing a name that a restore had brought back deleted a live file](restored-name-deletes-a-file.md)
 - [Other writers hid a revert from a sleeping mount](revert-hidden-by-other-writers.md)
 - [A mount read older data from servers that were reverted with their memory](reverted-memory.md)

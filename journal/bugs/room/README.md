@@ -11,8 +11,10 @@
 
 ## The others
 
+- [A burst of writes deleted every scheduled snapshot](burst-deletes-every-snapshot.md)
 - [New files go to a nearly full set, beside an empty one](cramped-set.md)
 - [Creates in a full set's directories used up its reserve](creates-use-the-reserve.md)
+- [One full server emptied `df`, while writes went on](full-server-empties-df.md)
 - [The fullest server never catches up after a truncation](full-server-stays-behind.md)
 - [Links used up the reserve, and then nothing could be deleted](links-use-the-reserve.md)
 - [`status` called a set healthy just after `ENOSPC`](nearly-full-set.md)
@@ -20,7 +22,12 @@
 - [Two damaged stores on disks over half full never healed, and `status` gave advice that could not work](no-room-beside-a-damaged-store.md)
 - [A disk without room for a compaction stopped all checkpoints](no-room-to-compact.md)
 - [An old disk filled with quarantine, and blocked writes](old-disk-fills-with-quarantine.md)
+- [One server's trouble deleted every scheduled snapshot](one-server-deletes-every-snapshot.md)
+- [An open backup deleted its scheduled snapshots](open-backup-deletes-its-snapshots.md)
 - [With one server down, the quarantine gives a false `ENOSPC`](quarantine-fills-the-disk.md)
+- [Restoring a removed show deleted the snapshot that it came from](restore-destroys-its-own-snapshot.md)
+- [Two cut links stopped the schedule, and nothing said so](schedule-stops-silently.md)
+- [A write got `ENOSPC` just before a scheduled snapshot gave up its room](scheduled-snapshot-gives-enospc.md)
 - [With a server down and a disk out of reserve, changes got `EIO`](spent-reserve.md)
 - [Two old disks filled with quarantine, and never caught up](two-old-disks-fill-with-quarantine.md)
 - [No set frees space while another is down](unfreed-space.md)

@@ -20,6 +20,9 @@ use crate::item::Family;
 pub const UNLIMITED: u64 = u64::MAX;
 /// A quota counts against so many of those around it. A faulty client can make them a loop.
 const NESTING_MAX: usize = 32;
+/// The keys of the two lists: of the trees that exist, and of those that were deleted with their quotas.
+const LIVE: &[u8] = &[];
+const DELETED: &[u8] = &[1];
 
 /// All the quotas.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -95,11 +98,11 @@ impl Quotas {
         std::iter::successors(find(id), move |(_, project)| find(project.parent)).take(NESTING_MAX)
     }
 
-    fn of(inode: &mut View) -> Step<Self> {
+    fn of(inode: &mut View, list: &[u8]) -> Step<Self> {
         if inode.id() != InodeId::VOLUME {
             return Err(Error::Invalid.into());
         }
-        let key = Family::Quotas.key(&[]);
+        let key = Family::Quotas.key(list);
         Ok(inode.item(&key)?.map(|value| inode.decode(&key, &value)).transpose()?.unwrap_or_default())
     }
 
@@ -110,6 +113,15 @@ impl Quotas {
         let project = Project { top, parent, bytes: UNLIMITED, files: UNLIMITED, stage: Stage::Counting };
         self.projects.insert(self.latest, project);
         Ok(self.latest)
+    }
+
+    /// Adds a project, and forgets the oldest if there are too many.
+    fn remember(&mut self, id: ProjectId, project: Project) {
+        self.projects.insert(id, project);
+        if self.projects.len() > PROJECTS_MAX {
+            let oldest = self.projects.keys().copied().max_by_key(|it| id.0.wrapping_sub(it.0));
+            self.projects.retain(|it, _| Some(*it) != oldest);
+        }
     }
 
     fn edit(&mut self, edit: EditQuotas) -> Result<(), Error> {
@@ -157,7 +169,21 @@ impl Operation for ReadQuotas {
     no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<Bytes> {
-        Ok(wire::encode(&Quotas::of(inode)?).into())
+        Ok(wire::encode(&Quotas::of(inode, LIVE)?).into())
+    }
+}
+
+/// Gives the encoded [`Quotas`] that the latest deleted trees had, for a restore. No snapshot has the lists.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct ReadQuotasOfDeleted;
+
+impl Operation for ReadQuotasOfDeleted {
+    type Output = Bytes;
+    const PROPERTIES: Properties = ReadQuotas::PROPERTIES;
+    no_limits!();
+
+    fn apply(&self, inode: &mut View) -> Step<Bytes> {
+        Ok(wire::encode(&Quotas::of(inode, DELETED)?).into())
     }
 }
 
@@ -181,13 +207,18 @@ impl Operation for EditQuotas {
     }
 
     fn apply(&self, inode: &mut View) -> Step<Bytes> {
-        let old = Quotas::of(inode)?;
+        let old = Quotas::of(inode, LIVE)?;
         let mut new = old.clone();
         new.edit(*self)?;
         if new != old {
             inode.check_room(Growth::Slight)?;
             new.edition = old.edition.wrapping_add(1);
-            inode.store_item(Family::Quotas.key(&[]), Some(wire::encode(&new).into()));
+            if let Self::Advance { id, from: Stage::Counting | Stage::Counted, to: None } = *self {
+                let mut deleted = Quotas::of(inode, DELETED)?;
+                deleted.remember(id, old.projects[&id]);
+                inode.store_item(Family::Quotas.key(DELETED), Some(wire::encode(&deleted).into()));
+            }
+            inode.store_item(Family::Quotas.key(LIVE), Some(wire::encode(&new).into()));
         }
         Ok(wire::encode(&new).into())
     }

@@ -173,6 +173,7 @@ impl Request {
                     | Op::FindReply(_)
                     | Op::ReadCatalog(_)
                     | Op::ReadQuotas(_)
+                    | Op::ReadQuotasOfDeleted(_)
                     | Op::EditQuotas(_)
                     | Op::KeepTokens(_)
                     | Op::FindToken(_)

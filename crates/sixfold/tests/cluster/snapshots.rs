@@ -1,5 +1,7 @@
 //! Snapshots through the commands and the mounts.
 
+mod restores;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;

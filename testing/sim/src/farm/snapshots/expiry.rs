@@ -172,7 +172,13 @@ fn a_snapshot_outlasts_a_restore_that_was_killed_until_another_is_complete() {
     let mut scene = Scene::new(0, 0, 1);
     let (from, killed) = ((scene.eras[0], scene.show), scene.farm.admin());
     let restore = async move |client: Client| {
-        snapshots::restore(&client, &Reader::new(&client), from, (ROOT, Some("show".into()))).await
+        snapshots::restore(
+            &client,
+            &Reader::new(&client),
+            from,
+            snapshots::Target { dir: ROOT, name: Some("show".into()), is_old_place: true },
+        )
+        .await
     };
     scene.farm.start(killed, restore);
     while scene.farm.call(scene.admin, async |client| snapshots::catalog(&client).await).0.restores.is_empty()
@@ -186,7 +192,7 @@ fn a_snapshot_outlasts_a_restore_that_was_killed_until_another_is_complete() {
 
     (0..SET_SIZE).for_each(|server| scene.farm.world.drive(server).fix());
     scene.farm.pass(SECOND);
-    scene.farm.answer(scene.admin, restore).unwrap();
+    assert_eq!(scene.farm.answer(scene.admin, restore).unwrap().failed, []);
     scene.cramp();
     scene.farm.pass(30 * SECOND);
     assert_eq!(scene.write(scene.writer), Ok(()));

@@ -264,7 +264,7 @@ impl Restore<'_> {
             quotas::obey(self.client, folder.new, Order::Limit { bytes: Some(bytes), files: Some(files) })
                 .await?;
         }
-        if was_empty {
+        if was_empty && !self.client.list(folder.new, 0).await?.is_empty() {
             self.client
                 .set_attrs(folder.new, times_of(self.reader.access(self.era, folder.old).await?.attrs))
                 .await?;

@@ -10,8 +10,11 @@ from project import PROJECT
 GRAVE = {"lost-data": "Lost data", "wrong-answer": "Wrong answers", "hole-or-hang": "Security holes and hangs"}
 MILD = {"error": "False errors", "wait": "Long waits"}
 # The kinds of limit, by what it takes to meet one.
-PLAIN_LIMITS = {"plain-limit": "With no fault"}
-LIMITS = PLAIN_LIMITS | {"fault-limit": "When a mount or a set fails", "restore-limit": "After a restore or a revert"}
+LIMITS = {
+    "plain-limit": "With no fault",
+    "fault-limit": "When a mount or a set fails",
+    "restore-limit": "After a restore or a revert",
+}
 KINDS = GRAVE | MILD | LIMITS
 
 

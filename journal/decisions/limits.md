@@ -2,6 +2,9 @@
 
 Status: current.
 
+**The rule has since become stricter.** A cure that was turned down, or that costs speed, no longer makes a limit: only a failed attempt does, or a proof that any cure breaks another promise.
+So `silent-munmap`, `cut-without-a-hold`, `mtime-behind-stores`, `stat-in-doubt`, `revert-in-an-outage`, `overlaid-backup`, `inode-number-reused` and `one-sets-restore-loses-both-versions` are known issues again, until each has had its attempt.
+
 ## The problem
 
 The worst known issues had been called the kernel's, the same as on ext4, or impossible, each by whoever had failed to fix it. Such a verdict ends the search, so it needs a second reader.

@@ -1,6 +1,10 @@
 <!-- Written by scripts/generate-docs. Edit the files in journal/, and run it. -->
 # Bugs: commands, formats and upgrades
 
+## Behind a known issue or a limit
+
+- [`status` forgot the files beyond repair at a restart](status-forgets-damage.md)
+
 ## The others
 
 - [`backup close` deleted a rescued folder named `client`](backup-close-deletes-rescued-files.md)
@@ -28,7 +32,6 @@
 - [`volume show` published a slip in the volume file](show-publishes-a-hand-edit.md)
 - [A full set was healthy, and hung disks raised no alert](status-and-alerts-missed-trouble.md)
 - [`status` and the alerts counted servers that could not work](status-counts-servers-that-cannot-work.md)
-- [`status` forgot the files beyond repair at a restart](status-forgets-damage.md)
 - [`status` called a volume safe on old evidence](status-on-old-evidence.md)
 - [`status` said to wait for a folder that needed a salvage](status-says-wait-for-a-salvage.md)
 - [`status` counted a server with an empty or hung disk as a full voter](status-too-hopeful.md)

@@ -10,6 +10,7 @@
 - [What an attempt to break the fence found](gaps-in-the-fence.md)
 - [A mount whose large packets vanish keeps its page lease](jammed-holder-keeps-its-lease.md)
 - [A killed mount never ended](killed-mount-never-ends.md)
+- [A stat could show a size that the file never had](late-stat-sees-a-false-size.md)
 - [A sleeper on a mapped mutex is never woken](mapped-mutex-sleeper.md)
 - [A file's new owner was refused](new-owner-refused.md)
 - [Plain calls were taken for hidden ones](plain-calls-taken-for-hidden.md)
@@ -60,7 +61,6 @@
 - [A large write tore a stripe](large-write-tears-a-stripe.md)
 - [A ring's append landed inside the file after a pause](late-notice-hides-a-gap.md)
 - [A late notice outranked a newer answer, and a write after `lseek` destroyed data](late-notice.md)
-- [A stat could show a size that the file never had](late-stat-sees-a-false-size.md)
 - [A list of small buffers through libaio tore a stripe](libaio-list-tears-a-stripe.md)
 - [A ring's linked entry passed for the plain call before it](linked-ring-entry-passes-for-a-plain-call.md)
 - [Two machines could use one LMDB database at once](lmdb-across-machines.md)

@@ -7,6 +7,7 @@ mod audits;
 mod births;
 mod blackouts;
 mod catching_up;
+mod clocks;
 mod contended_names;
 mod disputes;
 mod errands;

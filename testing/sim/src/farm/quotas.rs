@@ -1,5 +1,7 @@
 //! Whether quotas count rightly and hold, while servers fail and trees change, and what they cost.
 
+mod delays;
+
 use sixfold_fs::quotas::{self, Order, Report, Stage};
 use sixfold_fs::{Error, Rename};
 use sixfold_protocol::STRIPE;

@@ -1,6 +1,7 @@
 //! What snapshots cost the writers, who can alter them, and what becomes of them when disks fill, rot or go back in time.
 
 mod expiry;
+mod waits;
 
 use std::sync::Arc;
 

@@ -75,6 +75,50 @@ fn a_create_follows_a_symlink_that_comes_and_goes() {
     assert_eq!(beside(come_and_go, || turns().try_for_each(create)), Ok(()), "a create");
 }
 
+#[test]
+#[ignore = "known issue: stat-of-a-moving-folder-is-stale"]
+fn a_folder_that_two_machines_keep_swapping_can_be_looked_at() {
+    let cluster = cluster("mkdir -p a/job b/job c/job p q; touch p/file q/file");
+    together(6, |program| {
+        let (at, mut rng) = (|name: &str| cluster.path(program % 2, name), fastrand::Rng::new());
+        let swap = |one, other| _ = renameat_with(CWD, at(one), CWD, at(other), RenameFlags::EXCHANGE);
+        for _ in turns() {
+            let mut names = ["a/job", "b/job", "c/job"];
+            rng.shuffle(&mut names);
+            match (program, rng.u8(..3)) {
+                (..2, _) => swap("p/file", "q/file"),
+                (_, 0) => swap(names[0], names[1]),
+                _ => assert_eq!(rustix::fs::lstat(at(names[0])).err(), None, "an lstat"),
+            }
+        }
+    });
+}
+
+#[test]
+#[ignore = "known issue: moved-folder-stalls-its-users"]
+fn a_race_for_a_folder_in_which_a_program_works_holds_no_rename_up() {
+    let cluster = cluster("mkdir -p new/job 0 1");
+    let job = File::open(cluster.path(0, "new/job")).unwrap();
+    let work = || {
+        _ = rustix::fs::mknodat(&job, "frame", rustix::fs::FileType::RegularFile, Mode::RWXU, 0);
+        _ = rustix::fs::unlinkat(&job, "frame", AtFlags::empty());
+    };
+    let claim = |mount: usize| {
+        thread::sleep(Duration::from_micros(fastrand::u64(..4000)));
+        let began = Instant::now();
+        _ = rename(cluster.path(mount, "new/job"), cluster.path(mount, &format!("{mount}/job")));
+        assert!(began.elapsed() < Duration::from_secs(1), "a rename has taken a second");
+    };
+    beside(work, || {
+        for _ in turns() {
+            together(2, claim);
+            ["0/job", "1/job"]
+                .iter()
+                .for_each(|it| _ = rename(cluster.path(1, it), cluster.path(1, "new/job")));
+        }
+    });
+}
+
 /// Two mounts claim a file by renames whose flags they cannot see. Each lost claim must give one of these `errors`.
 fn lose_hidden_claims(errors: &[Errno]) {
     let cluster = cluster("touch free");

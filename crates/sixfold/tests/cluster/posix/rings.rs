@@ -345,6 +345,43 @@ fn with_the_option_a_rings_writes_through_o_append_overwrite_none_that_its_mount
 }
 
 #[test]
+#[ignore = "known issue: ring-overwrites"]
+fn with_the_option_a_rings_write_that_asks_to_append_overwrites_no_append_that_its_mount_has_missed() {
+    if has_rings() {
+        let cluster = four_bytes_with_rings();
+        let log = open_with(&cluster, 0);
+        after_a_missed_append(&cluster, 1, |_| Ring.write(&log, b"ring", 0, RWF_APPEND));
+        let bytes = fs::read_to_string(cluster.path(1, "file")).unwrap();
+        assert!(bytes.starts_with("old.new."), "an append is overwritten: {bytes}");
+    }
+}
+
+#[test]
+#[ignore = "known issue: ring-tears"]
+fn with_the_option_nobody_sees_half_of_a_rings_write_to_one_stripe() {
+    if !has_rings() {
+        return;
+    }
+    let (cluster, is_over) = (four_bytes_with_rings(), AtomicBool::new(false));
+    fs::write(cluster.path(1, "file"), [0; STRIPE]).unwrap();
+    let (file, other) = (open_with(&cluster, 0), File::open(cluster.path(1, "file")).unwrap());
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for turn in 1..=200 {
+                let bytes = [turn; STRIPE];
+                _ = ring_list(&file, &Vec::from_iter(bytes.chunks(8).map(IoSlice::new)), 0);
+            }
+            is_over.store(true, Ordering::SeqCst);
+        });
+        let mut seen = [0; STRIPE];
+        while !is_over.load(Ordering::SeqCst) {
+            other.read_exact_at(&mut seen, 0).unwrap();
+            assert!(seen == [seen[0]; STRIPE], "a stripe has bytes of two writes");
+        }
+    });
+}
+
+#[test]
 fn with_the_option_a_rings_read_ends_at_no_old_size() {
     if !has_rings() {
         return;

@@ -63,7 +63,9 @@ pub(crate) struct Pages {
     state: Mutex<State>,
     loan: Mutex<Loan>,
     changed: Notify,
-    /// This machine's writes share this. A page-in that they keep overtaking takes it alone.
+    /// This machine's writes share this. A cut under the exclusive lease takes it alone, since that keeps only other machines out.
+    growth: Arc<RwLock<()>>,
+    /// They share this too. A page-in that they keep overtaking takes it alone.
     turn: Arc<RwLock<()>>,
     /// The same for truncations, which must not queue behind a page-in that waits for a write. Such a page-in takes it second.
     page_read: Arc<RwLock<()>>,
@@ -201,9 +203,9 @@ impl Mount {
     fn pages_or_new(&self, node: INodeNo) -> Result<Arc<Pages>> {
         let pages = self.nodes.with(node, |record| {
             let new = || {
-                let (state, changed, turn, page_read, taking) = Default::default();
-                let loan = Loan::new(self, record.inode, node).into();
-                Arc::new(Pages { inode: record.inode, node, state, loan, changed, turn, page_read, taking })
+                let (state, changed, growth, turn, page_read, taking) = Default::default();
+                let (inode, loan) = (record.inode, Loan::new(self, record.inode, node).into());
+                Arc::new(Pages { inode, node, state, loan, changed, growth, turn, page_read, taking })
             };
             record.pages.get_or_insert_with(new).clone()
         });
@@ -225,6 +227,8 @@ impl Mount {
         pages.check_alive().map_err(|_| Errno::ESTALE)?;
         if mode == OpenAccMode::O_RDWR {
             self.add_mapper(node).await;
+        } else if mode == OpenAccMode::O_RDONLY && pages.look(|state| state.readers == 0) {
+            self.outwait_unread_cuts(node).await;
         }
         pages.update(|state| {
             state.readers += u32::from(mode != OpenAccMode::O_WRONLY);

@@ -50,6 +50,10 @@ pub(crate) struct NodeCopy {
     pub(super) locked_calls: u32,
     /// How many open files have `O_RDWR`. With any, each page-in needs the exclusive lease.
     pub(super) mappers: u32,
+    /// There has been a page-in since the file got its first reader.
+    pub(super) is_paged: bool,
+    /// At the last of those, the mount could have taken the exclusive lease.
+    pub(super) leases_cuts: bool,
     pub(super) cut_lease: CutLease,
     /// A page has been served that a cut is about to zero.
     pub(super) has_cut_page: bool,
@@ -113,6 +117,8 @@ impl NodeCopy {
             has_barrier: false,
             locked_calls: 0,
             mappers: 0,
+            is_paged: false,
+            leases_cuts: false,
             cut_lease: CutLease::None,
             has_cut_page: false,
             page_ins: 0,

@@ -3,9 +3,9 @@
 //! A cut waits for each locked page, a raise for the cut, the leader for the raise, and a page-in for the leader. A truncation's
 //! [turn](super::turns) breaks that circle, since the file does not grow until its cuts are over.
 //!
-//! Some cuts have no turn, as after a gap or a rival truncation. None of those begins beside a page-in that has yet to get its bytes.
-//! If one comes to hold up a cut all the same, it is answered without the leader. A page that could take a store cannot be, so
-//! its cut begins only under the exclusive lease, which keeps the file from growing.
+//! Some cuts have no turn, as after a gap or a rival truncation. Where a page-in can be expected, those begin only under the exclusive
+//! lease, and keep this machine's own writes waiting, so the file does not grow either. On a mount that cannot write, none begins beside
+//! a page-in that has yet to get its bytes. If one comes to hold up a cut all the same, it is answered without the leader.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -55,7 +55,11 @@ impl Mount {
         pages: &Range<u64>,
         page_in: impl Future<Output = T>,
     ) -> T {
-        self.change_copy(node, |copy| copy.locked_pages.push(pages.clone()));
+        let may_lease = !self.client.is_read_only() && self.client.is_writable(self.nodes.inode(node).set());
+        self.change_copy(node, |copy| {
+            copy.locked_pages.push(pages.clone());
+            (copy.is_paged, copy.leases_cuts) = (true, may_lease);
+        });
         let answer = page_in.await;
         self.change_copy(node, |copy| {
             copy.locked_pages.extract_if(.., |other| other == pages).next();
@@ -98,6 +102,11 @@ impl Mount {
     pub(crate) async fn add_mapper(self: &Arc<Self>, node: INodeNo) {
         self.until_copy(node, |copy| copy.mappers > 0 || copy.size.cuts == 0).await;
         self.with_copy(node, |copy| copy.mappers += 1);
+    }
+
+    /// The same for the first `open` to read. Neither a turn nor the lease covers the cut of a file that nobody reads.
+    pub(crate) async fn outwait_unread_cuts(self: &Arc<Self>, node: INodeNo) {
+        self.until_copy(node, |copy| copy.is_paged || copy.size.cuts == 0).await;
     }
 
     pub(crate) fn remove_mapper(self: &Arc<Self>, node: INodeNo) {
@@ -201,7 +210,9 @@ impl NodeCopy {
 
     /// A page that lies wholly beyond the new end is answered without a lease.
     pub(super) fn cut_needs_lease(&self) -> bool {
-        self.mappers > 0 && !self.goal().is_multiple_of(page_bytes()) && !self.heeds_cut_in_turn()
+        (self.mappers > 0 || self.leases_cuts)
+            && !self.goal().is_multiple_of(page_bytes())
+            && !self.heeds_cut_in_turn()
     }
 
     fn lacks_cut_lease(&self) -> bool {

@@ -1,13 +1,15 @@
 //! Keeps reads from a file whose size or pages may be old, and lets them pass the [turnstile](crate::turnstile) once it has caught up.
 //!
 //! A file **lags** from the moment that the mount may miss one of its notices, or must let others see a size that its kernel
-//! has yet to take. The turnstile stays shut while any file that is open to read lags.
+//! has yet to take. The turnstile stays shut while any file that is open to read lags. So it does while the kernel may have pages that
+//! another call has already found cut off: a truncation reaches each kernel at its own moment, and its author's last.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo};
 use sixfold_fs::inode::{Attrs, Kind};
+use sixfold_fs::ops::Phase;
 use sixfold_protocol::{InodeId, WallTime};
 
 use super::NodeCopy;
@@ -21,6 +23,11 @@ use crate::turnstile::Shutter;
 #[derive(Default)]
 pub(super) struct Lag {
     shutter: Option<Shutter>,
+    /// For pages that a truncation may have cut off.
+    cut_shutter: Option<Shutter>,
+    /// The number of the truncation here that may be committing a smaller size.
+    truncation: Option<u64>,
+    truncations: u64,
     /// The mount may have missed a notice since it last read the inode.
     pub(super) is_out_of_touch: bool,
     /// It has been out of touch, and the kernel has yet to catch up.
@@ -51,6 +58,14 @@ impl Mount {
             if copy.size.least < copy.goal() {
                 copy.begin_lag(self);
             }
+        });
+    }
+
+    /// Must come before each try of a truncation, and after one that is refused.
+    pub(crate) fn note_truncation(self: &Arc<Self>, node: INodeNo, may_shrink: bool) {
+        self.change_copy(node, |NodeCopy { lag, .. }| {
+            lag.truncations += 1;
+            lag.truncation = may_shrink.then_some(lag.truncations);
         });
     }
 
@@ -122,7 +137,9 @@ impl Mount {
             |copy: &mut NodeCopy| (copy.lag.raised.1 > since).then_some(copy.lag.old_end..copy.attrs.size);
         let has = |copy: &NodeCopy, size: u64| copy.recalls == 0 && copy.size.least >= size.min(copy.goal());
         let is_in_touch = self.is_in_touch(inode, node);
+        let may_be_cut = self.with_copy(node, |copy| copy.lag.cut_shutter.is_some()) == Some(true);
         if is_in_touch
+            && !may_be_cut
             && self.with_copy(node, |copy| has(copy, u64::MAX) && outgrown(copy).is_none()) != Some(false)
         {
             return Ok(());
@@ -132,7 +149,13 @@ impl Mount {
         if call.as_ref().is_some_and(Syscall::is_plain_read) {
             return Ok(());
         }
-        match self.read_for_references(inode, node).await {
+        let read = async {
+            if may_be_cut {
+                self.pass_truncation(inode, node).await?;
+            }
+            self.read_for_references(inode, node).await
+        };
+        match read.await {
             Err(sixfold_fs::Error::FileLockLost(_)) => return Err(Errno::ENOLCK.into()),
             read => read?,
         }
@@ -150,6 +173,16 @@ impl Mount {
             None => !self.serves_hidden_calls && self.worker(thread).await.is_none(),
         };
         if may_end_early { Err(Errno::EAGAIN.into()) } else { Ok(()) }
+    }
+
+    /// Returns once the kernel sends no byte that any call may have found cut off by now.
+    async fn pass_truncation(self: &Arc<Self>, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<()> {
+        match self.with_copy(node, |copy| copy.lag.truncation).flatten() {
+            own @ Some(_) => self.until_copy(node, |copy| copy.lag.truncation != own).await,
+            // If any kernel has been given the size, this is ordered behind the notice that drops the pages here.
+            None => _ = self.client.stat(inode).await?,
+        }
+        Ok(())
     }
 
     /// The kernel checks the keeper's permissions just before it lets it open the turnstile. An error here prevents that.
@@ -180,6 +213,12 @@ impl NodeCopy {
 
     /// Must follow every change.
     pub(super) fn follow_lag(&mut self, mount: &Mount) {
+        self.lag.truncation.take_if(|_| !self.size.is_being_set && !self.size.awaits_setter());
+        if self.is_paged && (self.lag.truncation.is_some() || self.turn.id.phase() == Phase::Holding) {
+            self.lag.cut_shutter.get_or_insert_with(|| mount.turnstile.shut());
+        } else if self.recalls == 0 {
+            self.lag.cut_shutter = None;
+        }
         if self.lag.is_out_of_touch {
             self.begin_lag(mount);
         }

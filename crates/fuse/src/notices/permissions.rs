@@ -39,7 +39,7 @@ pub(super) struct ToldPermissions {
     /// The last that the kernel is known to have taken.
     taken: Permissions,
     /// It still has those.
-    is_sure: bool,
+    pub(super) is_sure: bool,
 }
 
 impl ToldPermissions {
@@ -115,6 +115,8 @@ impl Mount {
         node: INodeNo,
         may_leave: fn(&NodeCopy, u32) -> bool,
     ) {
+        // No reply is taken until the size of a closed file has been settled for it.
+        self.until_copy(node, |copy| copy.opens.all > 0 || !copy.size.is_moving()).await;
         if self.try_permissions(inode, node, Goal::Reply).await {
             return;
         }

@@ -15,7 +15,7 @@ use futures::future::select;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_fs::item::DirEntry;
-use sixfold_fs::ops::{Phase, StatToRead};
+use sixfold_fs::ops::StatToRead;
 use sixfold_fs::{Detail, Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::reference::Flags;
@@ -191,9 +191,7 @@ impl Mount {
         // The `OPEN` that follows a file's check catches up with its size. That could be a cut, which is best made by this reply.
         let is_unopened = |copy: &mut NodeCopy| copy.has_sizes_since.is_none() && copy.opens.all == 0;
         let is_unused = || self.with_copy(node, is_unopened) == Some(true) && !self.may_have_pages(node);
-        // In a turn, another kernel may have shown a smaller size of which this one has yet to hear.
-        let is_followed =
-            || self.turn_of(node).phase() == Phase::Quiet && self.has_each_size(inode, node) == Some(true);
+        let is_followed = || self.has_each_size(inode, node) == Some(true);
         let only_checks = |call: Syscall| match inode.is_directory() {
             true => call.shows_no_attrs(),
             false => call.open_mode().is_some() && (is_followed() || is_unused()),
@@ -259,7 +257,7 @@ impl Mount {
                 true if !copy.heeds_cut_in_turn() && copy.lacks_cut_page(lower) => (copy.size.most, false),
                 true => (lower, true),
                 // A reply with another size would be voided.
-                false if copy.opens.all > 0 && copy.attrs.kind == Kind::File => (copy.size.most, false),
+                false if copy.attrs.kind == Kind::File => (copy.size.most, false),
                 false => (copy.goal(), false),
             };
             let attrs = Attrs { size, ..copy.attrs };
@@ -375,17 +373,15 @@ impl Mount {
         FileAttr { ino: node, ..self.discardable_reply(node, inode, &attrs, began) }
     }
 
-    /// Voids the reply if something newer is known, or if it could move the size of a file that is open.
-    /// Pages and cuts outlast the last `close`, and the next `open` must not find their zeroes inside the file.
+    /// Voids the reply if something newer is known, or if it could move a file's size. Its caller would then cut the pages
+    /// at a moment that the mount does not see, perhaps after the file has been opened and has grown.
     fn discardable_reply(&self, node: INodeNo, inode: InodeId, attrs: &Attrs, began: Instant) -> FileAttr {
-        let has_pages = self.may_have_pages(node);
         let may_be_taken = self.with_copy(node, |copy| {
-            let is_size_right = match copy.opens.all {
-                _ if attrs.kind != Kind::File => true,
-                0 if !has_pages && copy.size.cuts == 0 => attrs.size == copy.goal(),
-                _ => copy.size.is(attrs.size) && (copy.opens.readers == 0 || !copy.size.awaits_writer()),
-            };
-            if is_size_right && attrs.kind == Kind::File {
+            let is_size_right = attrs.kind != Kind::File
+                || copy.size.is(attrs.size) && (copy.opens.readers == 0 || !copy.size.awaits_writer());
+            // A kernel that has just forgotten the node makes a new one from the reply, even if that is voided.
+            let may_be_new = copy.opens.all == 0 && copy.size.cuts == 0 && attrs.size == copy.goal();
+            if attrs.kind == Kind::File && (is_size_right || may_be_new) {
                 copy.size.note_told(attrs.size);
             }
             is_size_right && Permissions::of(inode, attrs) == Permissions::of(inode, &copy.attrs)

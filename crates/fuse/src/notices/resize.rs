@@ -1,5 +1,4 @@
-//! Moves the kernel's copy of a size to its goal. While a file is open, nothing else does, but for the
-//! machine's own changes.
+//! Moves the kernel's copy of a size to its goal. Nothing else does, but for the machine's own changes.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -331,7 +330,9 @@ impl NodeCopy {
 
     /// The step that the size calls for, whether or not it is allowed yet.
     pub(super) fn due_step(&self) -> Option<Step> {
-        self.size.next_step(self.goal(), self.opens.all > 0, self.page_ins > 0)
+        // The kernel takes no permissions from a reply while its size is in doubt.
+        let matters = self.opens.all > 0 || !self.permissions.is_sure && self.size.least < self.size.most;
+        self.size.next_step(self.goal(), matters, self.page_ins > 0)
     }
 
     fn next_step(&self) -> Option<Step> {

@@ -136,7 +136,7 @@ impl Size {
         matches!(self.caller, Some(Caller::Setter { size: Some(_), cuts: true }))
     }
 
-    /// A size that is too large matters only while the file `is_open`.
+    /// A size that is too large matters only while the file `is_open`, or counts as that.
     pub(super) fn next_step(&self, goal: u64, is_open: bool, is_paging_in: bool) -> Option<Step> {
         let (floor, ceiling) = self.sizes_of_callers().into_inner();
         let must_lower = is_open && self.most > goal && !self.is_being_set;

@@ -100,8 +100,9 @@ impl Mount {
         // This is how `O_TRUNC` comes.
         let (empties, own) = (size == 0 && handle.is_none(), self.left_empty_at(node));
         let commit = async |pass| {
-            let _change =
-                self.begin_truncation(node, size, self.may_have_more(node, size), caller.thread).await?;
+            let may_shrink = self.may_have_more(node, size);
+            let _change = self.begin_truncation(node, size, may_shrink, caller.thread).await?;
+            self.note_truncation(node, may_shrink);
             if truncation != Truncation::Programs {
                 return self.keep_size(at, truncation, caller).await;
             }
@@ -119,6 +120,7 @@ impl Mount {
             if let Some(conflict) = conflict {
                 // Other machines' holds may be behind appends that wait for the lease.
                 self.end_edits(node);
+                self.note_truncation(node, false);
                 let last = std::mem::replace(&mut ticket, Pass::Plain.into()).pass;
                 ticket =
                     Box::pin(self.next_ticket(node, (last, conflict), BeginTurn { empties, own })).await?;

@@ -57,6 +57,7 @@ impl Mount {
         let outcome: Result<()> = async {
             while let Some(data) = self.next_part(&mut call, piece).await? {
                 let (length, offset) = (data.len() as u64, Some(call.committed).filter(|_| !call.is_append));
+                let uncut = self.outwait_leased_cut(to.node).await?;
                 let change = self.begin_write(to.node, offset, length).await.map_err(|dead| dead.errno())?;
                 let write = Write { offset, data: data.clone(), drop_set_id };
                 let manner = (call.needs_edge(call.committed + length), pass);
@@ -70,7 +71,7 @@ impl Mount {
                         }
                         Err(lost) => Err(lost),
                     };
-                drop(change);
+                drop((change, uncut));
                 if let Err(Error::Conflict(Conflict::Turn(met))) = committed {
                     let waited = Box::pin(self.outwait_cuts(to.node, met)).await.map(|next| pass = next);
                     let Err(error) = waited else { continue };
@@ -143,6 +144,7 @@ impl Mount {
         self.follow_own_growth(to, end).await;
         let mut pass = Pass::Plain;
         let (began, committed) = loop {
+            let uncut = self.outwait_leased_cut(to.node).await?;
             let change = self.begin_copy(to.node, to.offset..end).await.inspect_err(|failure| {
                 if failure.errno() == Errno::EOPNOTSUPP {
                     let copy =
@@ -153,7 +155,7 @@ impl Mount {
             let write = Write { offset: Some(to.offset), data: data.clone(), drop_set_id: true };
             let began = Instant::now();
             let committed = self.commit_write((false, pass), to.inode, write, caller).await;
-            drop(change);
+            drop((change, uncut));
             let Err(Error::Conflict(Conflict::Turn(met))) = committed else { break (began, committed) };
             pass = Box::pin(self.outwait_cuts(to.node, met)).await?;
         };
@@ -185,6 +187,7 @@ impl Mount {
         }
         let mut pass = Pass::Plain;
         let began = loop {
+            let uncut = self.outwait_leased_cut(from.node).await?;
             let change =
                 self.begin_allocation(from.node, &allocate.bytes, allocate.zero, caller.thread).await?;
             let began = Instant::now();
@@ -193,7 +196,7 @@ impl Mount {
                     client.with_pass(pass).allocate(from.inode, allocate.clone()).await
                 })
                 .await;
-            drop(change);
+            drop((change, uncut));
             let Err(Error::Conflict(Conflict::Turn(met))) = committed else {
                 break committed.map(|()| began)?;
             };

@@ -70,6 +70,8 @@ struct Copy {
     starved_until: sixfold_protocol::Instant,
     /// How long they take to return from each call.
     refresh_returns_after: Duration,
+    /// For how long a thread can lose its processor between taking a size and making the cut.
+    cuts_begin_within: Duration,
     /// Raises and drops share one processor.
     notified_at: sixfold_protocol::Instant,
 }
@@ -108,6 +110,10 @@ impl SimKernel {
         self.copy.lock().refresh_returns_after = time;
     }
 
+    pub(super) fn delay_cuts(&self, most: Duration) {
+        self.copy.lock().cuts_begin_within = most;
+    }
+
     /// As if so much work on other files came first.
     pub(super) fn delay_notifications(&self, time: Duration) {
         self.copy.lock().notified_at = self.client.now() + time;
@@ -137,6 +143,10 @@ impl SimKernel {
                 .await?;
         }
         Ok(self.size())
+    }
+
+    pub(super) fn node(&self) -> INodeNo {
+        self.attr().ino
     }
 
     pub(super) fn mode(&self) -> u16 {
@@ -390,6 +400,10 @@ impl SimKernel {
     async fn take_reply(&self, attr: FileAttr, version: u64) {
         self.wake().await;
         if self.version() == version && !self.copy.lock().is_unstable && self.take(attr) != attr.size {
+            let most = self.copy.lock().cuts_begin_within;
+            if !most.is_zero() {
+                self.client.sleep(Duration::from_micros(self.below(most.as_micros() as u64))).await;
+            }
             self.cut(attr.size).await;
         }
     }

@@ -1,5 +1,6 @@
 //! Whole mounts between [simulated kernels](kernel) and simulated servers. A seed replays any failure.
 
+mod cuts;
 mod file_locks;
 mod kernel;
 mod lost_leases;
@@ -56,10 +57,12 @@ impl Drop for Witness {
     }
 }
 
+/// `MOUNT_SEEDS` asks for more.
 fn on_seeds(test: impl Fn(u64) + Sync) {
+    let count = std::env::var("MOUNT_SEEDS").map_or(SEEDS, |count| SEEDS.max(count.parse().unwrap()));
     let next = AtomicU64::new(0);
     let seeds =
-        || std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|seed| *seed < SEEDS);
+        || std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|seed| *seed < count);
     thread::scope(|scope| (0..THREADS).for_each(|_| _ = scope.spawn(|| seeds().for_each(&test))));
 }
 

@@ -11,9 +11,9 @@ use super::kernel::SimKernel;
 use super::{Machine, READ_ONLY_CREDENTIAL, ROUNDS, Studio, on_seeds, resize, succeed, write_at};
 use crate::failure::Result;
 
-const LOGS: i32 = libc::O_WRONLY | libc::O_APPEND;
+pub(super) const LOGS: i32 = libc::O_WRONLY | libc::O_APPEND;
 
-async fn append(Machine { kernel, handle, .. }: &Machine) -> Result<u64> {
+pub(super) async fn append(Machine { kernel, handle, .. }: &Machine) -> Result<u64> {
     kernel.write(*handle, None, vec![1].into()).await
 }
 
@@ -22,7 +22,7 @@ async fn close(Machine { kernel, handle, .. }: Machine) -> Result<()> {
     Ok(())
 }
 
-async fn dawdle(Machine { kernel, mount, .. }: &Machine) {
+pub(super) async fn dawdle(Machine { kernel, mount, .. }: &Machine) {
     mount.client.sleep(Duration::from_micros(kernel.below(10_000))).await;
 }
 
@@ -435,5 +435,88 @@ fn a_mapping_has_an_extension_by_a_machine_that_has_stores() {
             assert!(mapper.kernel.size() >= size, "a load would fail");
         }
         Ok(())
+    });
+}
+
+/// The second machine opens the file for each fault, and its kernel keeps the node.
+#[test]
+fn no_page_outlasts_the_last_close_beside_truncations() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 3000, &[libc::O_RDWR, libc::O_WRONLY, LOGS]);
+        studio.everywhere(1, async |machine, _| {
+            let Machine { index, kernel, mount, .. } = &machine;
+            for round in 0..u64::from(ROUNDS) {
+                if *index == 0 {
+                    kernel.touch(0, |byte| !byte).await?;
+                    kernel.set_attrs(resize(2950 - 50 * round)).await?;
+                }
+                for _ in (0..4).filter(|_| *index == 1) {
+                    let handle = kernel.open(libc::O_RDONLY).await?;
+                    kernel.fault(0).await?;
+                    kernel.release(handle);
+                    kernel.wake().await;
+                    assert!(
+                        !kernel.has_pages() || mount.may_have_pages(kernel.node()),
+                        "no sweep would drop this page"
+                    );
+                }
+                if *index == 2 {
+                    append(&machine).await?;
+                }
+                dawdle(&machine).await;
+            }
+            Ok(())
+        });
+    });
+}
+
+/// The first machine empties the file, with stores or without. The last finds it empty, by its own size or by asking.
+#[test]
+fn no_kernel_sends_bytes_that_another_has_found_cut_off() {
+    on_seeds(|seed| {
+        let mut studio = Studio::new(seed, 3000, &[libc::O_RDWR, libc::O_RDONLY, libc::O_RDONLY]);
+        let all = studio.machines.clone();
+        for round in 0..ROUNDS {
+            studio.on(0, async |machine| write_at(&machine, 2999, 1).await);
+            studio.on(usize::from(round % 2), async move |it| {
+                it.kernel.touch(0, |byte| byte ^ (round % 4 == 0) as u8).await
+            });
+            studio.everywhere(1, |Machine { index, kernel, .. }, _| {
+                let sender = all[usize::from(round % 2)].kernel.clone();
+                async move {
+                    if index == 0 {
+                        kernel.set_attrs(resize(0)).await?;
+                    } else if index == 2 {
+                        while if seed % 2 == 0 { kernel.size() } else { kernel.stat().await? } > 0 {
+                            kernel.wake().await;
+                        }
+                        assert!(
+                            sender.size() == 0 || !sender.has_pages() || sender.turnstile_is_shut(),
+                            "old bytes would be sent"
+                        );
+                    }
+                    Ok(())
+                }
+            });
+        }
+    });
+}
+
+/// Whoever gives the kernel another size cuts the pages, and the mount does not see when a program has done that.
+#[test]
+fn no_program_gives_the_kernel_the_size_of_a_closed_file() {
+    on_seeds(|seed| {
+        let flags = if seed % 2 == 0 { libc::O_RDONLY } else { READ_ONLY_CREDENTIAL };
+        let mut studio = Studio::new(seed, 3000, &[libc::O_WRONLY, flags]);
+        let Machine { kernel, handle, .. } = studio.machines[1].clone();
+        kernel.release(handle);
+        studio.stage.pass(Duration::from_secs(10));
+        studio.on(0, async |machine| machine.kernel.set_attrs(resize(100)).await);
+        assert_eq!((studio.on(1, async |machine| machine.kernel.stat().await), kernel.size()), (100, 3000));
+        let chmod = SetAttrs { mode: Some(0o644), ..SetAttrs::default() };
+        studio.on(0, async move |machine| machine.kernel.set_attrs(chmod).await);
+        assert_eq!((studio.on(1, async |machine| machine.kernel.stat().await), kernel.mode()), (100, 0o644));
+        studio.on(1, async |machine| machine.kernel.open(libc::O_RDONLY).await);
+        assert_eq!(kernel.size(), 100);
     });
 }

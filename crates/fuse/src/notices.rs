@@ -101,12 +101,7 @@ impl Mount {
         }
         // The last page is filled up with zeroes, which a larger size would show.
         if concerns.contains(Flags::PAGES) {
-            // Once a page is dropped, its next page-in would hold up a cut that has yet to reach it.
-            self.await_copy(node, CUT_WAIT_MAX, |it| {
-                it.size.cuts == 0 || !it.size.is_lowering() && it.lacks_cut_page(it.size.least)
-            })
-            .await;
-            self.with_copy(node, |copy| copy.cut_page = None);
+            self.let_cut_end(node).await;
             self.recall_shared_pages(node).await;
         }
         self.change_copy(node, |copy| copy.recalls = copy.recalls.saturating_sub(1));

@@ -8,6 +8,7 @@
 
 mod buffers;
 mod changes;
+mod cut_lease;
 mod exits;
 mod lease;
 mod loans;
@@ -31,6 +32,7 @@ use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::{InodeId, Instant, SetId};
 use tokio::sync::{Notify, RwLock};
 
+pub(crate) use self::cut_lease::{CutPage, CutTerms};
 pub(crate) use self::exits::Exits;
 use self::loans::{Loan, Loans, Runs};
 use self::sweep::Threads;
@@ -63,7 +65,7 @@ pub(crate) struct Pages {
     state: Mutex<State>,
     loan: Mutex<Loan>,
     changed: Notify,
-    /// This machine's writes share this. A cut under the exclusive lease takes it alone, since that keeps only other machines out.
+    /// This machine's writes share this. A [cut under a lease](cut_lease) takes it alone.
     growth: Arc<RwLock<()>>,
     /// They share this too. A page-in that they keep overtaking takes it alone.
     turn: Arc<RwLock<()>>,
@@ -180,9 +182,7 @@ impl Drop for PageUser {
             }
             state.readers == 0 && std::mem::take(&mut state.is_used)
         };
-        if self.mode == OpenAccMode::O_RDWR {
-            mount.remove_mapper(node);
-        }
+        mount.remove_page_user(node, self.mode);
         if mount.pages(node).is_some_and(|pages| pages.update(close)) {
             mount.kernel.release_spare(node);
             self.mount.client.spawn(async move {
@@ -225,11 +225,7 @@ impl Mount {
         let (pages, mode) = (self.pages_or_new(node)?, flags.acc_mode());
         // The kernel then looks the name up again, and gets a new node.
         pages.check_alive().map_err(|_| Errno::ESTALE)?;
-        if mode == OpenAccMode::O_RDWR {
-            self.add_mapper(node).await;
-        } else if mode == OpenAccMode::O_RDONLY && pages.look(|state| state.readers == 0) {
-            self.outwait_unread_cuts(node).await;
-        }
+        self.add_page_user(node, mode).await;
         pages.update(|state| {
             state.readers += u32::from(mode != OpenAccMode::O_WRONLY);
             state.mappers += u32::from(mode == OpenAccMode::O_RDWR);

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use futures::channel::oneshot;
 use sixfold_fs::Reference;
 use sixfold_fs::identity::Permissions;
@@ -18,6 +17,7 @@ use super::holds::Hold;
 use super::permissions::ToldPermissions;
 use super::size::Size;
 use super::turns::KnownTurn;
+use crate::pages::CutPage;
 
 /// For how long after its answer a caller of `stat` is taken to be waiting for a processor.
 pub(super) const CALLER_DELAY_MAX: Duration = Duration::from_secs(60);
@@ -48,12 +48,11 @@ pub(crate) struct NodeCopy {
     pub(super) has_barrier: bool,
     /// How many [calls](super::locked_calls) have the inode's lock, and may be waiting for the leader.
     pub(super) locked_calls: u32,
-    /// How many open files have `O_RDWR`. With any, each page-in needs the exclusive lease.
+    /// How many files that have been opened can have page-ins, and how many of those have `O_RDWR` and so need the exclusive lease.
+    pub(super) page_users: u32,
     pub(super) mappers: u32,
-    /// There has been a page-in since the file got its first reader.
+    /// There has been a page-in since the file got the first of them.
     pub(super) is_paged: bool,
-    /// At the last of those, the mount could have taken the exclusive lease.
-    pub(super) leases_cuts: bool,
     pub(super) cut_lease: CutLease,
     /// A page has been served that a cut is about to zero.
     pub(super) has_cut_page: bool,
@@ -63,8 +62,7 @@ pub(crate) struct NodeCopy {
     /// The pages of each unanswered page-in. They are locked, and may be waiting for a notice.
     pub(super) locked_pages: Vec<Range<u64>>,
     pub(super) page_ins_answered: u64,
-    /// The offset and bytes of the page that a cut is about to zero in part, and the reference that keeps them true.
-    pub(super) cut_page: Option<(u64, Bytes, Reference)>,
+    pub(super) cut_page: Option<CutPage>,
     pub(super) waiters: Vec<oneshot::Sender<()>>,
 
     pub(super) opens: Opens,
@@ -116,9 +114,9 @@ impl NodeCopy {
             excess: None,
             has_barrier: false,
             locked_calls: 0,
+            page_users: 0,
             mappers: 0,
             is_paged: false,
-            leases_cuts: false,
             cut_lease: CutLease::None,
             has_cut_page: false,
             page_ins: 0,

@@ -3,32 +3,32 @@
 //! A cut waits for each locked page, a raise for the cut, the leader for the raise, and a page-in for the leader. A truncation's
 //! [turn](super::turns) breaks that circle, since the file does not grow until its cuts are over.
 //!
-//! Some cuts have no turn, as after a gap or a rival truncation. Where a page-in can be expected, those begin only under the exclusive
-//! lease, and keep this machine's own writes waiting, so the file does not grow either. On a mount that cannot write, none begins beside
-//! a page-in that has yet to get its bytes. If one comes to hold up a cut all the same, it is answered without the leader.
+//! Some cuts have no turn, as after a gap or a rival truncation. Those begin only under a [page lease](crate::pages::CutTerms), so that
+//! a page-in which holds one up is answered without the leader.
 
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::INodeNo;
+use fuser::{INodeNo, OpenAccMode};
 use futures::future::{Either, select};
 use sixfold_protocol::reference::Flags;
 
-use super::NodeCopy;
 use super::resize::FIT_MAX;
 use super::size::Step;
+use super::{CUT_WAIT_MAX, NodeCopy};
 use crate::kernel::page_bytes;
 use crate::mount::Mount;
+use crate::pages::{CutPage, CutTerms};
 
-/// The exclusive lease for a cut outside a turn.
+/// The page lease for a cut outside a turn.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum CutLease {
     None,
     Sought,
-    /// Or else the set is unable to give it, and so is unlikely to let the file grow.
-    Held,
+    Shared,
+    Exclusive,
 }
 
 /// Counts a page-in that has its bytes and waits for the size. One that holds up a cut is dropped in that wait.
@@ -55,10 +55,9 @@ impl Mount {
         pages: &Range<u64>,
         page_in: impl Future<Output = T>,
     ) -> T {
-        let may_lease = !self.client.is_read_only() && self.client.is_writable(self.nodes.inode(node).set());
         self.change_copy(node, |copy| {
             copy.locked_pages.push(pages.clone());
-            (copy.is_paged, copy.leases_cuts) = (true, may_lease);
+            copy.is_paged = true;
         });
         let answer = page_in.await;
         self.change_copy(node, |copy| {
@@ -90,27 +89,63 @@ impl Mount {
     }
 
     pub(super) async fn cut_under_lease(self: Arc<Self>, node: INodeNo) {
+        let size = self.with_copy(node, |copy| copy.goal()).unwrap_or(0);
         let needless = pin!(self.until_copy(node, |copy| !copy.awaits_cut_lease()));
-        if let Either::Left((_hold, _)) = select(pin!(self.hold_lease_for_cut(node)), needless).await {
-            self.change_copy(node, |copy| copy.cut_lease = CutLease::Held);
+        if let Either::Left(((terms, _kept), _)) =
+            select(pin!(self.lease_for_cut(node, size)), needless).await
+        {
+            let is_goal_old = self.change_copy(node, |copy| match terms {
+                CutTerms::Exclusive => {
+                    copy.cut_lease = CutLease::Exclusive;
+                    false
+                }
+                CutTerms::Shared(page) => {
+                    (copy.cut_lease, copy.cut_page) = (CutLease::Shared, Some(page));
+                    size == copy.goal() && !copy.has_page_to_cut()
+                }
+                CutTerms::Outdated => false,
+            });
+            if is_goal_old == Some(true) {
+                self.read_again(self.nodes.inode(node), node).await;
+            }
             self.until_copy(node, |copy| copy.size.cuts == 0).await;
         }
-        self.change_copy(node, |copy| copy.cut_lease = CutLease::None);
+        self.change_copy(node, |copy| {
+            copy.cut_page.take_if(|_| copy.size.cuts == 0 && copy.page_ins == 0);
+            copy.cut_lease = CutLease::None;
+        });
     }
 
-    /// Must come before an `open` with `O_RDWR` is answered. The first waits for the cuts that have needed no lease.
-    pub(crate) async fn add_mapper(self: &Arc<Self>, node: INodeNo) {
-        self.until_copy(node, |copy| copy.mappers > 0 || copy.size.cuts == 0).await;
-        self.with_copy(node, |copy| copy.mappers += 1);
+    /// Must come before an `open` is answered. The first to read waits for the cuts that have needed no lease, and the first with
+    /// `O_RDWR` for those that have needed no exclusive one.
+    pub(crate) async fn add_page_user(self: &Arc<Self>, node: INodeNo, mode: OpenAccMode) {
+        if mode == OpenAccMode::O_WRONLY {
+            return;
+        }
+        let is_mapper = mode == OpenAccMode::O_RDWR;
+        let alike = |copy: &NodeCopy| if is_mapper { copy.mappers } else { copy.page_users };
+        self.until_copy(node, |copy| alike(copy) > 0 || copy.size.cuts == 0).await;
+        self.with_copy(node, |copy| {
+            (copy.page_users, copy.mappers) = (copy.page_users + 1, copy.mappers + u32::from(is_mapper))
+        });
     }
 
-    /// The same for the first `open` to read. Neither a turn nor the lease covers the cut of a file that nobody reads.
-    pub(crate) async fn outwait_unread_cuts(self: &Arc<Self>, node: INodeNo) {
-        self.until_copy(node, |copy| copy.is_paged || copy.size.cuts == 0).await;
+    pub(crate) fn remove_page_user(self: &Arc<Self>, node: INodeNo, mode: OpenAccMode) {
+        if mode != OpenAccMode::O_WRONLY {
+            self.change_copy(node, |copy| {
+                copy.page_users = copy.page_users.saturating_sub(1);
+                copy.mappers = copy.mappers.saturating_sub(u32::from(mode == OpenAccMode::O_RDWR));
+                copy.is_paged &= copy.page_users > 0;
+            });
+        }
     }
 
-    pub(crate) fn remove_mapper(self: &Arc<Self>, node: INodeNo) {
-        self.change_copy(node, |copy| copy.mappers = copy.mappers.saturating_sub(1));
+    /// Must come before a notice drops the pages. The next page-in would hold up a cut that has yet to reach its page.
+    pub(super) async fn let_cut_end(self: &Arc<Self>, node: INodeNo) {
+        let is_stuck = |it: &NodeCopy| !it.size.is_lowering() && it.lacks_cut_page(it.size.least);
+        self.await_copy(node, CUT_WAIT_MAX, |it| it.size.cuts == 0 || is_stuck(it)).await;
+        self.until_copy(node, |it| !it.cut_needs_only_time()).await;
+        self.with_copy(node, |copy| copy.cut_page = None);
     }
 
     /// Returns once no cut would zero any of this `data`, if others have been shown that the file has grown behind it.
@@ -167,8 +202,9 @@ impl Mount {
             copy.size.overtake_writer();
             if is_shared && is_short && !data.is_empty() && (copy.size.most > end || copy.size.cuts > 0) {
                 let start = end - end % page_bytes();
-                let last = data.slice((start - pages.start) as usize..);
-                copy.cut_page = Some((start, last, self.client.refer(inode, Flags::PAGES)));
+                let bytes = data.slice((start - pages.start) as usize..);
+                copy.cut_page =
+                    Some(CutPage { start, bytes, reference: self.client.refer(inode, Flags::PAGES) });
             }
             Fitting { mount: self, node, is_shared }
         });
@@ -210,13 +246,36 @@ impl NodeCopy {
 
     /// A page that lies wholly beyond the new end is answered without a lease.
     pub(super) fn cut_needs_lease(&self) -> bool {
-        (self.mappers > 0 || self.leases_cuts)
-            && !self.goal().is_multiple_of(page_bytes())
-            && !self.heeds_cut_in_turn()
+        self.page_users > 0 && !self.goal().is_multiple_of(page_bytes()) && !self.heeds_cut_in_turn()
     }
 
     fn lacks_cut_lease(&self) -> bool {
-        self.cut_needs_lease() && self.cut_lease != CutLease::Held
+        self.cut_needs_lease() && !self.has_cut_lease()
+    }
+
+    /// A second cut may be what lets the page-in go that holds up the first.
+    fn has_cut_lease(&self) -> bool {
+        self.cut_lease == CutLease::Exclusive
+            || (self.cut_lease == CutLease::Shared || self.size.cuts > 0) && self.has_page_to_cut()
+    }
+
+    fn has_page_to_cut(&self) -> bool {
+        self.kept_page().is_some_and(|page| page.start + page.bytes.len() as u64 == self.goal())
+    }
+
+    /// A page that could take a store is never served from memory.
+    fn kept_page(&self) -> Option<&CutPage> {
+        self.cut_page.as_ref().filter(|page| self.mappers == 0 && page.reference.is_sure())
+    }
+
+    /// Whether a cut is under way, and each page-in that could hold it up is answered from memory.
+    fn cut_needs_only_time(&self) -> bool {
+        let size = &self.size;
+        size.cuts > 0
+            && self.kept_page().is_some()
+            && (size.is_lowering() || size.is(size.least))
+            && !size.awaits_setter()
+            && size.blocked_writer.is_none()
     }
 
     fn awaits_cut_lease(&self) -> bool {
@@ -239,7 +298,7 @@ impl NodeCopy {
 
     fn is_cut_put_off(&self) -> bool {
         let meets_page_in = self.locked_pages.iter().any(|pages| pages.end > self.goal());
-        meets_page_in && !self.heeds_cut_in_turn() && self.cut_lease != CutLease::Held
+        meets_page_in && !self.heeds_cut_in_turn() && !self.has_cut_lease()
     }
 
     /// Whether a cut to `size` meets a page-in that needs bytes which the mount does not have.
@@ -248,7 +307,7 @@ impl NodeCopy {
         size < end
             && self.locked_pages.iter().any(|pages| pages.contains(&size))
             && self.exclusive_page_ins == 0
-            && self.cut_lease != CutLease::Held
+            && self.cut_lease != CutLease::Exclusive
             && self.bytes_at(end - page_bytes()).is_none()
     }
 
@@ -276,7 +335,7 @@ impl NodeCopy {
     }
 
     fn bytes_at(&self, offset: u64) -> Option<Bytes> {
-        let kept = self.cut_page.as_ref().filter(|(start, ..)| *start == offset);
-        if offset >= self.size.least { Some(Bytes::new()) } else { kept.map(|(_, bytes, _)| bytes.clone()) }
+        let kept = || self.kept_page().filter(|page| page.start == offset).map(|page| page.bytes.clone());
+        if offset >= self.size.least { Some(Bytes::new()) } else { kept() }
     }
 }

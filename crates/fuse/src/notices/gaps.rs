@@ -44,7 +44,7 @@ impl Mount {
     /// Must be followed by [`Self::drop_recalled_pages`].
     pub(super) fn lose_touch(self: &Arc<Self>, node: INodeNo, doubted_at: Option<Instant>) {
         self.change_copy(node, |copy| {
-            copy.recalls += 1;
+            (copy.recalls, copy.cut_page) = (copy.recalls + 1, None);
             if copy.attrs.kind == Kind::File {
                 (copy.lag.is_out_of_touch, copy.lag.is_after_gap) = (true, true);
                 copy.lag.doubted_at = copy.lag.doubted_at.max(doubted_at);

@@ -125,9 +125,6 @@ impl Mount {
         let inode = self.nodes.inode(node);
         self.change_copy(node, |copy| {
             work(copy);
-            if copy.opens.readers == 0 {
-                (copy.is_paged, copy.leases_cuts) = (false, false);
-            }
             let is_needed = copy.opens.have_extended && copy.opens.readers > 0;
             if copy.attrs.kind == Kind::File && is_needed != copy.reference.is_some() {
                 copy.reference = is_needed.then(|| self.client.refer(inode, Flags::GROWTH));

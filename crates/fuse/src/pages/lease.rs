@@ -78,28 +78,6 @@ impl Drop for LeaseUse {
 }
 
 impl Mount {
-    /// Keeps the file from growing. That binds only this machine if the set cannot grant the lease.
-    pub(crate) async fn hold_lease_for_cut(self: &Arc<Self>, node: INodeNo) -> Option<impl Send + use<>> {
-        let pages = self.pages(node)?;
-        // A page-in that has the lease may be waiting for this cut.
-        let lease_use = match pages.look(|state| state.lease_uses > 0).then(|| pages.hold(Holder::Call)) {
-            Some(Some(lease_use)) => Some(lease_use),
-            _ => self.hold_or_take(&pages, Holder::Call).await.ok(),
-        };
-        Some((lease_use, pages.growth.clone().write_owned().await))
-    }
-
-    /// Must come before a write, copy or allocation begins its change, and last as long. Its answer would wait for such a cut anyway.
-    pub(crate) async fn outwait_leased_cut(&self, node: INodeNo) -> Result<impl Send + use<>> {
-        Lock::Turns.is_awaited();
-        let growth = self.pages_or_new(node)?.growth.clone();
-        if growth.try_read().is_err() {
-            // The cut may need a page that an earlier edit keeps back.
-            self.end_edits(node);
-        }
-        Ok(growth.read_owned().await)
-    }
-
     /// For shared memory that its programs never sync, and that they rebuild when they find the byte at `seal` zero.
     /// Any loss of the node's stores then zeroes it. This must come before a program is told that it has the lock.
     pub(crate) async fn seal_pages(self: &Arc<Self>, node: INodeNo, seal: u64) -> Result<()> {

@@ -28,15 +28,14 @@ const MISFITS_MAX: u32 = 200;
 /// With pages beyond this offset, a sweep may take longer than the servers usually wait.
 const QUICK_SWEEP_BYTES: u64 = 128 << 20;
 
-enum Lease {
+pub(super) enum Lease {
     Shared(Reference),
     Exclusive(LeaseUse),
 }
 
 impl Lease {
-    /// Whether a read asks for a lull, after so many `tries` that came to nothing.
-    fn needs_lull(&self, tries: u32) -> bool {
-        tries > 0 && matches!(self, Self::Shared(_))
+    fn needs_lull(&self, insists: bool) -> bool {
+        insists && matches!(self, Self::Shared(_))
     }
 
     fn is_sure(&self) -> bool {
@@ -48,7 +47,7 @@ impl Lease {
 }
 
 /// Other machines' changes wait while this lives, for as long as the leader allows.
-struct Lull<'a>(&'a Client, InodeId);
+pub(super) struct Lull<'a>(pub(super) &'a Client, pub(super) InodeId);
 
 impl Drop for Lull<'_> {
     fn drop(&mut self) {
@@ -144,7 +143,7 @@ impl Mount {
 
     async fn serve(self: &Arc<Self>, pages: &Arc<Pages>, asked: &Range<u64>) -> Result<Bytes> {
         let Pages { inode, node, .. } = **pages;
-        let (mut tries, mut misfits, mut was_unsure, mut lull) = (0, 0, false, None);
+        let (mut insists, mut misfits, mut was_unsure, mut lull) = (false, 0, false, None);
         let mut has_room = false;
         // The kernel does without what it cannot read ahead, and asks again for the one page that it needs.
         let may_fail = asked.end - asked.start > page_bytes();
@@ -168,7 +167,7 @@ impl Mount {
                 Box::pin(self.drop_writable_pages()).await;
             }
             let spare = self.kernel.keep_spare(node, self.generation(node));
-            let (read, has_spare) = join(self.read_leased(pages, asked.clone(), tries), spare).await;
+            let (read, has_spare) = join(self.read_leased(pages, asked.clone(), insists), spare).await;
             if !has_spare && self.kernel.is_blind() {
                 return Err(Errno::EIO.into());
             }
@@ -186,10 +185,10 @@ impl Mount {
                 has_room = true;
                 continue;
             }
-            if lease.needs_lull(tries) {
+            if lease.needs_lull(insists) {
                 lull.get_or_insert_with(|| Lull(&self.client, inode));
             }
-            tries += 1;
+            insists = true;
             self.end_outage(inode);
             self.meter.note(|usage| usage.read_bytes += data.len() as u64);
             self.keep_clear_of_hole(pages, asked.start, &data).await?;
@@ -229,20 +228,20 @@ impl Mount {
         }
     }
 
-    /// Reads under a lease, after so many `tries` that came to nothing. Also gives the epoch in which the read began.
-    async fn read_leased(
+    /// Reads under a lease. A read that `insists` keeps changes back. Also gives the epoch in which it began.
+    pub(super) async fn read_leased(
         self: &Arc<Self>,
         pages: &Arc<Pages>,
         bytes: Range<u64>,
-        tries: u32,
+        insists: bool,
     ) -> sixfold_fs::Result<(Lease, u64, Bytes)> {
         pages.update(|state| state.ahead.take_if(|_| state.shared.as_ref().is_some_and(|it| !it.is_sure())));
         let lease = self.lease_for_page_in(pages).await?;
-        let must_queue = tries > 0 || pages.look(|state| state.changes > 0);
+        let must_queue = insists || pages.look(|state| state.changes > 0);
         Lock::Turn.is_awaited();
         let _turn =
             if must_queue { Some((pages.turn.write().await, pages.page_read.write().await)) } else { None };
-        Lock::PageRead.is_held_by(self.read_in_turn(pages, lease, bytes, tries)).await
+        Lock::PageRead.is_held_by(self.read_in_turn(pages, lease, bytes, insists)).await
     }
 
     async fn read_in_turn(
@@ -250,11 +249,11 @@ impl Mount {
         pages: &Pages,
         lease: Lease,
         bytes: Range<u64>,
-        tries: u32,
+        insists: bool,
     ) -> sixfold_fs::Result<(Lease, u64, Bytes)> {
         let epoch = pages.look(|state| state.epoch);
         pages.await_early_answers().await?;
-        let asks_for_lull = lease.needs_lull(tries);
+        let asks_for_lull = lease.needs_lull(insists);
         let (version, wanted) = pages.look(|state| ((epoch, state.saved), state.with_read_ahead(&bytes)));
         let is_fit = |ahead: &Ahead| {
             (ahead.version, ahead.offset) == (pages.look(|state| (state.epoch, state.arrived)), bytes.start)

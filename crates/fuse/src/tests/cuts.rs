@@ -42,7 +42,9 @@ fn load_beside_cuts(flags: i32, reopens: bool, cutter: Cutter) {
     on_seeds(|seed| {
         let first = if flags == READ_ONLY_CREDENTIAL { flags } else { LOGS };
         let mut studio = Studio::new(seed, 3000, &[libc::O_RDWR, first, LOGS]);
-        studio.machines[1].kernel.delay_cuts(Duration::from_millis([2, 10, 40, 300][seed as usize % 4]));
+        // The servers do not wait long for a read-only credential.
+        let slowest = if flags == READ_ONLY_CREDENTIAL { 20 } else { 200 };
+        studio.machines[1].kernel.delay_cuts(Duration::from_millis([2, 10, 20, slowest][seed as usize % 4]));
         let is_over = Arc::new(AtomicBool::new(false));
         let (first_machine, own) = (studio.machines[0].clone(), is_over.clone());
         let (host, client) = match cutter {

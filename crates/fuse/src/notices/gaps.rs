@@ -177,10 +177,12 @@ impl Mount {
 
     /// Returns once the kernel sends no byte that any call may have found cut off by now.
     async fn pass_truncation(self: &Arc<Self>, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<()> {
-        match self.with_copy(node, |copy| copy.lag.truncation).flatten() {
-            own @ Some(_) => self.until_copy(node, |copy| copy.lag.truncation != own).await,
+        if let own @ Some(_) = self.with_copy(node, |copy| copy.lag.truncation).flatten() {
+            self.until_copy(node, |copy| copy.lag.truncation != own).await;
+        }
+        if self.with_copy(node, |copy| copy.lag.cut_shutter.is_some()) == Some(true) {
             // If any kernel has been given the size, this is ordered behind the notice that drops the pages here.
-            None => _ = self.client.stat(inode).await?,
+            self.client.stat(inode).await?;
         }
         Ok(())
     }

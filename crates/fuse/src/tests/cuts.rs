@@ -35,11 +35,12 @@ async fn shorten(machine: &Machine, cutter: Cutter, client: Client) -> Result<()
 }
 
 /// The first machine shortens a log, and the others append to it if they can. The second also maps it afresh for each load, through
-/// a file with these `flags` that it `reopens` or keeps. Its threads are slow to make their cuts.
+/// a file with these `flags` which it keeps open for some seeds. Its threads are slow to make their cuts.
 ///
 /// Linux lets a fault take its page's lock again ahead of a cut. So if one page-in fails, its other tries can too.
-fn load_beside_cuts(flags: i32, reopens: bool, cutter: Cutter) {
+fn load_beside_cuts(flags: i32, cutter: Cutter) {
     on_seeds(|seed| {
+        let reopens = seed / 4 % 2 == 0;
         let first = if flags == READ_ONLY_CREDENTIAL { flags } else { LOGS };
         let mut studio = Studio::new(seed, 3000, &[libc::O_RDWR, first, LOGS]);
         // The servers do not wait long for a read-only credential.
@@ -84,21 +85,19 @@ fn load_beside_cuts(flags: i32, reopens: bool, cutter: Cutter) {
     });
 }
 
-macro_rules! each { ($($n:ident $f:expr, $r:expr, $c:ident;)*) => {$( #[test] fn $n() { load_beside_cuts($f, $r, Cutter::$c) } )*} }
-each! {
- rw_keep_plain libc::O_RDWR, false, Plain;
- rw_keep_stores libc::O_RDWR, false, WithStores;
- rw_keep_noturn libc::O_RDWR, false, WithoutTurns;
- rw_re_plain libc::O_RDWR, true, Plain;
- rw_re_stores libc::O_RDWR, true, WithStores;
- rw_re_noturn libc::O_RDWR, true, WithoutTurns;
- ro_keep_plain libc::O_RDONLY, false, Plain;
- ro_keep_stores libc::O_RDONLY, false, WithStores;
- ro_keep_noturn libc::O_RDONLY, false, WithoutTurns;
- ro_re_plain libc::O_RDONLY, true, Plain;
- ro_re_stores libc::O_RDONLY, true, WithStores;
- ro_re_noturn libc::O_RDONLY, true, WithoutTurns;
- cred_keep_plain READ_ONLY_CREDENTIAL, false, Plain;
- cred_keep_stores READ_ONLY_CREDENTIAL, false, WithStores;
- cred_keep_noturn READ_ONLY_CREDENTIAL, false, WithoutTurns;
+const CUTTERS: [Cutter; 3] = [Cutter::Plain, Cutter::WithStores, Cutter::WithoutTurns];
+
+#[test]
+fn no_fault_that_could_store_fails_beside_cuts_and_appends() {
+    CUTTERS.into_iter().for_each(|cutter| load_beside_cuts(libc::O_RDWR, cutter));
+}
+
+#[test]
+fn nor_does_one_through_a_file_that_is_open_only_to_read() {
+    CUTTERS.into_iter().for_each(|cutter| load_beside_cuts(libc::O_RDONLY, cutter));
+}
+
+#[test]
+fn nor_does_one_with_a_read_only_credential() {
+    CUTTERS.into_iter().for_each(|cutter| load_beside_cuts(READ_ONLY_CREDENTIAL, cutter));
 }

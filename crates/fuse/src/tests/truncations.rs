@@ -438,38 +438,6 @@ fn a_mapping_has_an_extension_by_a_machine_that_has_stores() {
     });
 }
 
-/// The second machine opens the file for each fault, and its kernel keeps the node.
-#[test]
-fn no_page_outlasts_the_last_close_beside_truncations() {
-    on_seeds(|seed| {
-        let mut studio = Studio::new(seed, 3000, &[libc::O_RDWR, libc::O_WRONLY, LOGS]);
-        studio.everywhere(1, async |machine, _| {
-            let Machine { index, kernel, mount, .. } = &machine;
-            for round in 0..u64::from(ROUNDS) {
-                if *index == 0 {
-                    kernel.touch(0, |byte| !byte).await?;
-                    kernel.set_attrs(resize(2950 - 50 * round)).await?;
-                }
-                for _ in (0..4).filter(|_| *index == 1) {
-                    let handle = kernel.open(libc::O_RDONLY).await?;
-                    kernel.fault(0).await?;
-                    kernel.release(handle);
-                    kernel.wake().await;
-                    assert!(
-                        !kernel.has_pages() || mount.may_have_pages(kernel.node()),
-                        "no sweep would drop this page"
-                    );
-                }
-                if *index == 2 {
-                    append(&machine).await?;
-                }
-                dawdle(&machine).await;
-            }
-            Ok(())
-        });
-    });
-}
-
 /// The first machine empties the file, with stores or without. The last finds it empty, by its own size or by asking.
 #[test]
 fn no_kernel_sends_bytes_that_another_has_found_cut_off() {

@@ -35,7 +35,10 @@ impl Mount {
     /// keeps this one's writes waiting too.
     pub(crate) async fn lease_for_cut(self: &Arc<Self>, node: INodeNo, size: u64) -> (CutTerms, impl Send) {
         let Some(pages) = self.pages(node) else { return (CutTerms::Exclusive, (None, None, None)) };
-        if pages.look(|state| state.mappers > 0 || state.exclusive.is_some()) {
+        // Machines take equal turns at the exclusive lease, but one that stores can overtake a read again and again.
+        let may_exclude = !self.client.is_read_only() && self.client.is_writable(pages.inode.set());
+        if pages.look(|state| state.mappers > 0 || state.exclusive.is_some() || state.is_used && may_exclude)
+        {
             // A page-in that has the lease may be waiting for this cut.
             let lease_use = match pages.look(|state| state.lease_uses > 0).then(|| pages.hold(Holder::Call)) {
                 Some(Some(lease_use)) => Some(lease_use),

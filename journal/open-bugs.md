@@ -42,7 +42,6 @@
 - `slow-buffer`: A write ends short if its buffer takes over 5 s to fault in. A write of over 256 pages of memory ends short, at a stripe's edge, if a later part of its buffer takes over 5 s to fault in. It gets `EINTR` if that leaves no byte. While 512 such faults are waiting, others' long writes get `EINTR` too, and so do reads on a machine with mappings to store into. [Why](../journal/bugs/mount/plain-calls-taken-for-hidden.md).
 - `sound-set-needs-operator`: A disk that has gone back twice may need an operator, within the fault budget. If a disk goes back by a moment, and is restored to its lost state after three peers have been rebuilt, its server waits for an operator. So does a set if three disks go back in turn while the only peer that had heard them is away. [Why](../journal/decisions/diverged-stores.md#what-is-left).
 - `spent-reserve`: With one disk full and another server down, deleting gives `ENOSPC`. If another program fills one disk of a set, and a second server is down or as full, deletions get `ENOSPC` like all other changes.
-- `store-beside-a-cut`: On overloaded machines, a use of a mapping can get `SIGBUS` while its machine appends and another truncates. On overloaded machines, a store to a part of a file that has never been cut off can get `SIGBUS`, and a system call that makes it `EFAULT`. It was seen in about 1 trial in 1,400, while the same machine appended to the file and another machine with unsaved stores truncated it. [A load can get it too](../journal/bugs/mount/zeroes-in-a-sent-log.md#what-it-may-cost). The cause is not confirmed. [What is known](../journal/unfinished/homes.md#an-old-false-error). It has no test yet.
 - `submount-detached`: A mount on a file is detached if another machine renames that file. A file that is bound over one of the volume's is detached when another machine renames the one beneath. On a local disk it follows.
 - `traced-mapper-is-killed`: A program under a debugger is killed if its mount falls silent with very many writable pages. Programs whose pages cannot be dropped in time are [halted](../docs/guarantees.md#shared-mappings) by `ptrace`. One that has a tracer already, or that a security module shields, gets `SIGKILL` about 6 s into the silence. [Why](../journal/decisions/ways-to-pages.md).
 - `two-processes-one-server`: A server whose address has moved to another machine keeps that one from healing. If a server's address goes to a second process with the same credential while the first runs on, the peers hear both. Each makes the other look old, so the set may stay `healing`. [The trials](../journal/bugs/healing/two-processes-one-server.md).

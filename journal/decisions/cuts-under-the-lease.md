@@ -19,8 +19,17 @@ A page under a shared lease is then served from memory. One that could take a st
 | Take the lease for cuts inside a turn too | The notice would have to be confirmed first, so `FIONREAD` would be wrong after a plain truncation. Not built |
 | **Fail a page-in only if the cut would zero bytes that others have been shown** | Built, for what the lease cannot cover. It turns the last wrong bytes into an error |
 
-[We had turned the lease down](appends-wait.md#what-is-left) because every machine would take it after every truncation. Turns have ended that. It is needed only outside a turn, with the file open `O_RDWR`,
+[We had turned the lease down](appends-wait.md#what-is-left) because every machine would take it after every truncation. Turns have ended that. It is needed only outside a turn,
 and for a size inside a page: a page wholly beyond the end is answered without the leader. So a database's truncations take none.
+
+A file that is open only to read [needs a lease too](../bugs/mount/store-beside-a-cut.md):
+
+| Option | Verdict |
+|---|---|
+| The exclusive one, once the file has had a page-in | Built, but not enough. In the simulator it failed a first fault, and a read-only credential cannot take it |
+| The exclusive one for every reader | Not built. A plain reader that died just then would stop writers for 7 s |
+| Only a shared one, with the last page read ahead | Tried. It passed the simulator, but a machine that keeps storing overtakes such a read: one page-in waited 7.9 s, and 19 of 5,611 real loads failed |
+| **The shared one where the exclusive one is not taken** | Built |
 
 ## What we got wrong
 

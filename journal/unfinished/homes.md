@@ -4,12 +4,6 @@
 So has [the wait of a notice for nearly synced entries](../decisions/gathering-for-notices.md), which only its author has read. [A trace](../experiments/where-hot-calls-wait.md) lists what is left in series.
 Seeds 13, 31, 41 and 52 caught the planted bug `read-the-bytes-of-an-entry-in-flight`.
 
-## An old false error
-
-`so_is_every_history_of_mapped_stores_copies_and_asynchronous_calls` fails about once in 1,400 trials on overloaded cores, with `HISTORIES_SEED=2 HISTORIES_STEP=0 HISTORIES_SECONDS=110`. It does so on 71c2af3a too.
-A store at byte 0 of a file that is never empty gets `EFAULT`. In both histories that we read, its own machine appends at the same moment, another machine with stores truncates, and all calls stall for 0.8 s.
-That looks like `raise-behind-cut`, with an append for the second `ftruncate`, and with `keep_clear_of_cut` failing the page-in. The cause is not confirmed. The known issue is `store-beside-a-cut`.
-
 ## Next steps
 
 [The last figures](../experiments/one-machine-against-the-last-release.md) miss every aim for hot files.

@@ -1,11 +1,9 @@
 # What release 0.3.0 leaves
 
-1. **One wrong answer:** [a truncation that is seen and then missed](../bugs/mount/cut-seen-then-missed.md). It comes before any more work on speed.
-2. **The [last check](../experiments/checking-release-0.3.md) is incomplete.** It ran 8,000 seeds of 50,000, left 16 planted bugs undecided and one uncaught, and ran on overloaded cores, where six promises about time broke.
+1. **The [last check](../experiments/checking-release-0.3.md) is incomplete.** It ran 8,000 seeds of 50,000, left 16 planted bugs undecided and one uncaught, and ran on overloaded cores, where six promises about time broke.
    Four of its findings have no known issue yet. It was of 70717ab7, so it has not seen the change to opens during a truncation.
-3. **A [`SIGBUS` on overloaded cores](../bugs/mount/zeroes-in-a-sent-log.md#what-it-may-cost)** may have become likelier.
-4. **[The peak](../experiments/the-peak-of-0.3.md)** is missed by far. Time it on a network without a tunnel before cutting more packets, and trace the 3 to 8 ms that a hot read takes beyond an echo.
-5. **The whole check takes 17 minutes with warm builds, and about 20 without,** where the aim is 15. Its tests on real clocks have not been run ten times. Of the four runs before the last, three each had one such failure, beside other heavy work.
+2. **[The peak](../experiments/the-peak-of-0.3.md)** is missed by far. Time it on a network without a tunnel before cutting more packets, and trace the 3 to 8 ms that a hot read takes beyond an echo.
+3. **The whole check takes 17 minutes with warm builds, and about 20 without,** where the aim is 15. Its tests on real clocks have not been run ten times. Of the four runs before the last, three each had one such failure, beside other heavy work.
 
 ## What we would do differently
 

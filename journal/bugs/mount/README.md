@@ -5,7 +5,6 @@
 
 - [Three bugs after a lost page lease](after-a-lost-page-lease.md)
 - [Binds that outlast their mount point, or their file's name](binds.md)
-- [A truncation that is under way can be seen on one machine, and then missed on another](cut-seen-then-missed.md)
 - [A read on a dead mount got `EPERM`](dead-mount-says-not-permitted.md)
 - [What an attempt to break the fence found](gaps-in-the-fence.md)
 - [A mount whose large packets vanish keeps its page lease](jammed-holder-keeps-its-lease.md)
@@ -20,7 +19,6 @@
 - [Stores without the lease were lost, and hung a truncation](stores-without-a-lease.md)
 - [Another build of Linux 7.3 failed tests that had passed](two-builds-of-one-kernel.md)
 - [A truncation that waited for its servers kept old pages mapped](waiting-truncation-keeps-old-pages.md)
-- [A page that was served for a cut outlasted the last `close`, and went stale](zeroes-in-a-sent-log.md)
 
 ## The others
 
@@ -38,6 +36,7 @@
 - [A long copy within a file waited for its own cover](copy-within-a-file-hangs-it-for-good.md)
 - [Hidden writes from mappings deadlocked two machines](covers-wait-for-each-other.md)
 - [A writer that was cut off overwrote a running program](cut-off-writer-overwrites-a-running-program.md)
+- [A truncation that was under way could be seen on one machine, and then missed on another](cut-seen-then-missed.md)
 - [Another machine's truncation zeroed bytes that were already in a pipe](cut-zeroes-a-pipe.md)
 - [One `stat` in a deep tree froze a whole mount](deep-folder-freezes-mount.md)
 - [A working directory kept its old parent if the new path was hard to walk](deep-move.md)
@@ -61,6 +60,7 @@
 - [A ring's append landed inside the file after a pause](late-notice-hides-a-gap.md)
 - [A late notice outranked a newer answer, and a write after `lseek` destroyed data](late-notice.md)
 - [A stat could show a size that the file never had](late-stat-sees-a-false-size.md)
+- [A late `stat` of a closed file zeroed a page](late-stat-zeroes-a-page.md)
 - [A list of small buffers through libaio tore a stripe](libaio-list-tears-a-stripe.md)
 - [A ring's linked entry passed for the plain call before it](linked-ring-entry-passes-for-a-plain-call.md)
 - [Two machines could use one LMDB database at once](lmdb-across-machines.md)
@@ -137,6 +137,7 @@
 - [A write-only open gave the kernel an old size](stale-size-at-open.md)
 - [A `stat` beside a mapped store zeroed an append](stat-zeroes-an-append.md)
 - [`statfs` succeeded with zeroes in an outage](statfs-in-an-outage.md)
+- [A fault failed beside a truncation and an append](store-beside-a-cut.md)
 - [The mount of a subfolder did not wait for its set](subfolder-mount-gives-up-at-boot.md)
 - [`stat` left out stores that `read` showed](tar-archives-mapped-file-as-a-hole.md)
 - [A brief shortage of threads hung large reads for good](thread-shortage.md)
@@ -154,4 +155,5 @@
 - [A chmod beside a mapping could still zero another machine's append](write-back-taken-for-a-write.md)
 - [Writing a mapped page back undid a write or a truncation](write-back-undoes-a-write.md)
 - [`sendfile` sent zeroes, and calls stalled, beside a machine that stored and truncated](writes-passed-the-cuts.md)
+- [A page that was served for a cut outlasted the last `close`, and went stale](zeroes-in-a-sent-log.md)
 - [The kernel's zeroes passed for stores, and stores of zero for the kernel's](zeroes-taken-for-stores.md)

@@ -1,31 +1,29 @@
-# A truncation that is under way can be seen on one machine, and then missed on another
+# A truncation that was under way could be seen on one machine, and then missed on another
 
-**Open,** and made five times rarer. It can still fail `so_is_every_history_of_mapped_stores_copies_and_asynchronous_calls` now and then, and has no test of its own.
+**Found by** `so_is_every_history_of_mapped_stores_copies_and_asynchronous_calls`, in one whole check of four, on overloaded cores.
 
-**Found by** that test, in one whole check of four, on overloaded cores (seed 6, trial 11). Mount 1's `ftruncate` to nothing lasted from 1,178 to 1,345 ms.
-On mount 0, an `open` and a `sendfile` gave no bytes by 1,279 ms. On mount 1, four such pairs that began after that sent the old byte from a cached page. Nothing was old once the call had returned.
+**How it showed.** While an `ftruncate` to nothing was under way, a `sendfile` on one machine found the file empty. A later one on another machine sent the old byte from a cached page.
+An independent check then built three loads, which showed it in 19 to 52% of their truncations.
 
-## The cause, as far as we know it
+## The causes
 
-Each kernel takes a smaller size at its own moment, and the truncating one only when its call returns. `sendfile` asks nothing if the size is zero, or if the page is cached.
-An `open` used to ask the leader, which answers only after the commit. Since [opens of a followed file send nothing](../../decisions/hot-files.md), nothing orders such a pair.
+- The author's kernel keeps its pages and its size until its caller wakes, and a `stat` anywhere sees the commit before that. Pages with stores cannot be dropped then (`fuse_set_nowrite`), so no sweep can cure this.
+- The notice reaches each kernel at its own moment. One already has size 0, and so answers `sendfile` without a request, while another still has its pages.
 
-## What we changed
+## The fix
 
-An `open` asks the leader again while the file is in a truncation's turn. To count the effect, one process emptied and refilled a file of one byte. One on each of three mounts kept it open,
-and in a loop opened it again and sent it. A round was wrong if a pair that began after another had sent nothing still sent the byte.
+The turnstile is shut while a file that has had a page-in is in a turn's holding phase, or is being shortened here. A read of that file then waits until the truncation here has set the size, and
+for one `stat`, which is ordered behind any notice that is out. Plain reads pass at once. A truncation that takes no turn although others have the file open has the exclusive lease, so they have no page.
 
-| Build | Cores | Rounds | Wrong |
-|---|---|---|---|
-| 70717ab7 | Ten clusters on eight | 1,288 | 39 |
-| With the change, a debug build | The same, at the same time | 1,260 | 7 |
-| a4ad545f | Shared with other work | 545 | 1 |
-| b0e84e99; 70717ab7 | The same | 433; 559 | 0; 0 |
+`no_kernel_sends_bytes_that_another_has_found_cut_off` fails without it. The three loads then missed none of 1,796 truncations.
 
-So it is older than the latest changes, and we cannot say whether b0e84e99 has it. Pausing the third mount for 15 ms at a time did not bring it out.
+## What it costs
 
-## Next
+Meanwhile all reads on that mount take the turnstile's detour, of about 0.15 ms. That lasts for the turn, also one behind a long write. A mount with no page-in of the file pays nothing.
+From files that were cut 30 to 55 times a second, senders made 14 to 43% fewer calls. The rates of truncations and appends stayed within the noise.
 
-1. Trace the seven. The change covers only the `open`'s check of permissions, and only a turn of which the mount has heard.
-2. Try `sendfile` through a file that stays open, on overloaded cores. By the cause above it is open to this too, and no `open` can help it. On idle cores 552 rounds showed nothing.
-3. A cure for both would drop every mount's pages in the holding phase, and serve none until the commit. That needs the model first.
+## What failed
+
+- **An `open` in a turn asked the leader again.** That made it five times rarer for programs that open the file for each call, 7 rounds of 1,260 against 39 of 1,288, and did nothing for a file that stays open. It has gone.
+- **The exclusive lease for every truncation** was not built: a truncator that died would stop appends for 7 s.
+- **To withhold page-ins during a turn** was not built either: faults would wait for another machine's long write.

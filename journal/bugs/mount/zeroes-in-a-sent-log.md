@@ -18,8 +18,8 @@ A node counts as shared while it has a served page and no exclusive lease, wheth
 With the fix, the program of step 1 below found no zeroes in 1,103 runs of 10 s. Without it, it found them in 3 of 876, all under the one kind of load with which we began, where the fixed build then had none in 422.
 
 **But 13 more runs of the fixed build ended in `SIGBUS`, and none of the old one.** Ten came while the cores were sixteen times overloaded, with no old build beside them. Side by side it was 3 of 684 against 0 of 678, which chance gives one time in eight.
-Those three were loads on the machine that appends. That looks like `store-beside-a-cut`, which is older than the fix. The fix may make it likelier: a notice that has waited 0.1 s for a cut now drops this page as it does any other, and the next fault can meet the cut.
-To leave the page would risk old bytes, which is worse than an error. We have not traced it.
+Those three were loads on the machine that appends. That was [an older bug](store-beside-a-cut.md), in which a cut outside a turn met an append.
+With that fixed, the same five roles ran for 90 s with the cuts on a busy core: no load failed, and none of 7,611 calls sent a zero.
 
 ## How we got there
 

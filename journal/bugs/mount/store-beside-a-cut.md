@@ -20,6 +20,9 @@ So there is one rule now: **a cut that could meet a page-in begins only in a tur
 
 A page that was kept for a cut could also be served after a gap, when it might be old. It is now served only while its reference is sure. That was found by reading.
 
+A trace of the real load then showed a fifth way. A misplaced append was to take its kernel's size past the file's, and its caller had yet to wake. A notice of a size in between counted on that, and raised nothing.
+So `sendfile` there could end early. And the next cut seemed to fall at the old size, which failed a page-in. Such a notice now raises the size itself: `a_notice_does_not_count_on_a_misplaced_append_to_raise_the_size`.
+
 ## The tests
 
 The three in `crates/fuse/src/tests/cuts.rs` stage it between simulated kernels whose threads are slow to cut. Each fails without the fix. Earlier simulated tests had passed,

@@ -258,11 +258,16 @@ impl Size {
         }
     }
 
-    /// The same for every writer that was to take the size to its `goal`. One whose call has come in several pieces
+    /// The same for every writer that was to take the size to its `goal`, or past it. One whose call has come in several pieces
     /// does that only after the last.
     pub(super) fn doubt_writers(&mut self, goal: u64) {
-        if self.is(goal) && !self.is_cutting() {
+        if self.is_cutting() {
+            return;
+        }
+        if self.is(goal) {
             self.least = goal.saturating_sub(1);
+        } else if matches!(self.caller, Some(Caller::Writer { from, to }) if from < goal && goal < to) {
+            self.overtake_writer();
         }
     }
 
@@ -314,6 +319,14 @@ mod tests {
             size.note_unlocked(size.callers);
             assert_eq!(step(&size, goal), Some(then));
         }
+    }
+
+    #[test]
+    fn a_notice_does_not_count_on_a_misplaced_append_to_raise_the_size() {
+        let mut size = Size::new(10);
+        size.note_writer(30);
+        size.doubt_writers(20);
+        assert_eq!(step(&size, 20), Some(Step::Raise(20)));
     }
 
     #[test]

@@ -45,7 +45,6 @@
 - `sound-set-needs-operator`: A disk that has gone back twice may need an operator, within the fault budget. If a disk goes back by a moment, and is restored to its lost state after three peers have been rebuilt, its server waits for an operator. So does a set if three disks go back in turn while the only peer that had heard them is away. [Why](../journal/decisions/diverged-stores.md#what-is-left).
 - `spent-reserve`: With one disk full and another server down, deleting gives `ENOSPC`. If another program fills one disk of a set, and a second server is down or as full, deletions get `ENOSPC` like all other changes.
 - `stat-of-a-moving-folder-is-stale`: `lstat` of a folder that several machines keep moving can give `ESTALE`. About one `lstat` in a hundred fails, if its own machine and others keep exchanging that folder between parents.
-- `store-beside-a-cut`: On overloaded machines, a use of a mapping can get `SIGBUS` while its machine appends and another truncates. On overloaded machines, a store to a part of a file that has never been cut off can get `SIGBUS`, and a system call that makes it `EFAULT`. It was seen in about 1 trial in 1,400, while the same machine appended to the file and another machine with unsaved stores truncated it. [A load can get it too](../journal/bugs/mount/zeroes-in-a-sent-log.md#what-it-may-cost). The cause is not confirmed. [What is known](../journal/unfinished/homes.md#an-old-false-error). It has no test yet.
 - `submount-detached`: A mount on a file is detached if another machine renames that file. A file that is bound over one of the volume's is detached when another machine renames the one beneath. On a local disk it follows.
 - `thread-for-each-connection`: Twenty sets do not start on one machine with 32,768 process ids. A server has a thread for each connection that it makes. `dev up --sets 20` has failed at its 72nd server, and 1,500 clients in one process have got `EIO`. It has no test yet.
 - `two-processes-one-server`: A server whose address has moved to another machine keeps that one from healing. If a server's address goes to a second process with the same credential while the first runs on, the peers hear both. Each makes the other look old, so the set may stay `healing`. [The trials](../journal/bugs/healing/two-processes-one-server.md).

@@ -6,6 +6,7 @@
 
 pub(crate) mod cut;
 mod diff;
+mod doubts;
 mod reader;
 mod restore;
 mod schedule;
@@ -16,9 +17,11 @@ use futures::future::join_all;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::snapshot::{PAUSE, PAUSE_MAX};
+use sixfold_protocol::warrant::{Doubt, Warrant};
 use sixfold_protocol::{InodeId, STRIPE, ServerId, SetId, wire};
 
 pub use self::diff::{Change, diff};
+pub use self::doubts::warrant;
 pub use self::reader::Reader;
 pub use self::restore::{Restored, restore};
 pub use self::schedule::{USUAL_INTERVAL, format_time, scheduled_name};
@@ -44,11 +47,11 @@ pub async fn take(client: &Client, name: &str, is_scheduled: bool) -> Result<Sna
     loop {
         let listed = catalog(client).await?;
         listed.check_room(name)?;
-        let era = cut::prepare(client, &listed).await?;
+        let (era, known) = cut::prepare(client, &listed).await?;
         let published = match cut::make(client, era, PAUSE_MAX.min(PAUSE * (1 << tries))).await {
             Ok(()) => {
                 let snapshot = Snapshot { era, name: name.into(), taken_at: client.wall(), is_scheduled };
-                edit(client, EditCatalog::Publish(snapshot.clone())).await.map(|_| snapshot)
+                edit(client, EditCatalog::Publish(snapshot.clone(), known)).await.map(|_| snapshot)
             }
             Err(error) => Err(error),
         };
@@ -66,9 +69,14 @@ pub async fn take(client: &Client, name: &str, is_scheduled: bool) -> Result<Sna
     }
 }
 
-/// Deletes snapshots. The servers then free what only those have held.
+/// Deletes snapshots on an operator's word. The servers then free what only those have held.
 pub async fn delete(client: &Client, eras: Vec<Era>) -> Result<Catalog> {
     edit(client, EditCatalog::Delete(eras)).await
+}
+
+/// Deletes snapshots that nobody has asked to delete.
+pub async fn thin(client: &Client, eras: Vec<Era>, _: Warrant) -> Result<Catalog> {
+    delete(client, eras).await
 }
 
 /// Sets the time between scheduled snapshots. Zero turns the schedule off.
@@ -100,11 +108,18 @@ pub async fn own_bytes(client: &Client, era: Era) -> Option<u64> {
 }
 
 /// Tells a set's servers which eras are dead, in case they have missed that. An era that was `unlisted` at the last call, and
-/// still is, belongs to a cut whose maker has failed. Returns the catalog.
+/// still is, belongs to a cut whose maker has failed, unless the catalog has gone back. Returns the catalog.
 pub async fn remind(client: &Client, set: SetId, unlisted: &mut Era) -> Result<Catalog> {
     let mut listed = catalog(client).await?;
     if listed.decided < *unlisted {
-        listed = on_catalog(client, EditCatalog::Abandon(*unlisted)).await?;
+        let edit = match warrant(client).await {
+            Ok(warrant) => Some(EditCatalog::abandon(*unlisted, &listed, warrant)),
+            Err(Doubt::Stranded) => doubts::survey(client).await.ok().map(EditCatalog::Adopt),
+            Err(_) => None,
+        };
+        if let Some(edit) = edit {
+            listed = on_catalog(client, edit).await?;
+        }
     }
     *unlisted = client.era(set);
     tell(client, [set], &listed).await;

@@ -17,6 +17,9 @@ pub struct DriveHealth {
     pub held_bytes: u64,
     /// Those of them that are lost, and are being rebuilt.
     pub owed_bytes: u64,
+    /// It is draining, and has nothing left on it that any store could need.
+    #[serde(default)]
+    pub is_drained: bool,
 }
 
 impl DriveHealth {

@@ -226,6 +226,13 @@ pub enum Answer {
     Unable,
 }
 
+impl Answer {
+    /// What it says, if it answers [`Query::Health`].
+    pub fn into_health(self) -> Option<Health> {
+        if let Self::Health(health) = self { Some(*health) } else { None }
+    }
+}
+
 /// What one server knows of one inode.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Inspected {

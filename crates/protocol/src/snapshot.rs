@@ -68,6 +68,12 @@ impl Eras {
             live: live.copied().collect(),
         }
     }
+
+    /// The same for two sets, of which one may keep a snapshot that the other was told to do without.
+    #[must_use]
+    pub fn united_with(self, other: Self) -> Self {
+        Self { live: &self.live | &other.live, ..self.joined_with(&other) }
+    }
 }
 
 /// A step of the cut that ends an era.

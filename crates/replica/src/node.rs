@@ -106,11 +106,12 @@ impl ServerState {
         let (Config { volume, stage, release, id, boot, limits, signer, predates_marks }, now) =
             (config, clock.now());
         let stage = stage.joined_with(Stage::at(store.level()));
-        let peering = Peering::new(id, boot, store.superblock().clone())
+        let mut peering = Peering::new(id, boot, store.superblock().clone())
             .begin_at(store.next_batch())
             .predating_marks(predates_marks)
             .of_backup(store.options().is_backup)
             .with_disputes_of(&store);
+        peering.compare_with_drives(&store);
         Self {
             clock,
             now,
@@ -351,6 +352,9 @@ impl ServerState {
         }
         if self.peering.advance_salvage() {
             self.shard.backlog.request_pass();
+        }
+        if self.peering.compare_with_drives(&self.store) && self.peering.votes() {
+            self.void_grants();
         }
         self.review_voting();
         self.peering.tick(&mut self.store, self.now);

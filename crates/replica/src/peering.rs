@@ -78,8 +78,8 @@ pub(crate) struct Peering {
     rebuilds: u64,
     /// When the superblock was last handed to the store.
     written_at: Instant,
-    /// How many WAL records the store had logged when the history last advanced.
-    records: u64,
+    /// How many WAL records the store had logged, and bytes moved to drives, when the history last advanced.
+    changes: u64,
     /// An anti-entropy pass has finished in this run.
     is_compared: bool,
     /// The number of this run's first WAL batch.
@@ -156,7 +156,7 @@ impl Peering {
             ending_loss: None,
             has_ended_loss: false,
             written_at: Instant(0),
-            records: 0,
+            changes: 0,
             is_compared: false,
             batches_at_start: 0,
             stint: None,
@@ -395,6 +395,26 @@ impl Peering {
         is_news
     }
 
+    /// A drive remembers its store as a peer does, and does not go back with the set's data folders. Says whether one has
+    /// just shown this store to have lost data.
+    pub(crate) fn compare_with_drives(&mut self, store: &Store) -> bool {
+        let lacked = store.noted_on_drives().filter(|noted| !self.superblock.history.includes(*noted));
+        let Some(rebuilds) = lacked.map(|noted| noted.rebuilds).max().filter(|_| !self.is_backup()) else {
+            return false;
+        };
+        self.rebuilds = self.rebuilds.max(rebuilds.saturating_add(1));
+        let is_news = self.superblock.loss.is_none();
+        if is_news {
+            tracing::error!(
+                "this store counts for nothing until it has caught up, because a later one has used its drives"
+            );
+            self.superblock.outlived_by = Default::default();
+            self.note_pass(&[]);
+            self.note_loss(Loss::Old);
+        }
+        is_news
+    }
+
     fn note_loss(&mut self, loss: Loss) {
         self.superblock.last_pass.take_if(|_| loss != Loss::Diverged);
         self.superblock.matched_runs = Default::default();
@@ -491,10 +511,10 @@ impl Peering {
         }
         if now - self.written_at >= ADVANCE_EVERY {
             // Only a voter's history advances, so a folder that abstains never supersedes the one that it stands in for.
-            let records = store.stats().records;
-            if self.votes && (records != self.records || self.rebuilds > self.superblock.history.rebuilds()) {
+            let changes = store.stats().records + store.stats().moved_bytes;
+            if self.votes && (changes != self.changes || self.rebuilds > self.superblock.history.rebuilds()) {
                 self.superblock.history.advance(self.boot, self.rebuilds);
-                self.records = records;
+                self.changes = changes;
             }
             self.written_at = now;
             store.write_superblock(&self.superblock);

@@ -5,11 +5,10 @@
 
 use std::sync::Arc;
 
+use sixfold_protocol::admission::Admission;
 use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::{InodeId, Instant, Version};
-
-use sixfold_store::Standing;
 
 use crate::acceptor::Acceptor;
 use crate::context::Context;
@@ -127,11 +126,8 @@ impl Shard {
             }
         }
         cx.store.remember_damaged(self.backlog.all_damage());
-        cx.store.set_standing(match (cx.peering.votes(), cx.peering.loss()) {
-            (true, Some(_)) => Standing::Rebuilding,
-            (true, None) if self.backlog.finished_pass() > 0 => Standing::Intact,
-            _ => Standing::Unproven,
-        });
+        let is_admitted = cx.peering.admission_for_mounts() == Admission::Admitted;
+        cx.store.set_sound(cx.peering.is_own_store_intact() && is_admitted);
         if cx.peering.loss().is_some() {
             cx.store.distrust_fragments();
         } else if self.backlog.count_repairable() == 0 {

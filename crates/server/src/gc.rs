@@ -133,7 +133,8 @@ impl GarbageCollector {
     }
 
     async fn collect(&self, abandoned: &Abandoned, views: &[View]) -> u64 {
-        let Abandoned { inode, then, now, watched_for, has_live_writer, present, steady: _ } = abandoned;
+        let Abandoned { inode, then, now, watched_for, has_live_writer, present, steady: _, warrant } =
+            abandoned;
         let (client, inode) = (&self.client, *inode);
         let (before, after) = (state(inode, then), state(inode, now));
         let (mut done, mut steps) = (0, Vec::new());
@@ -159,7 +160,8 @@ impl GarbageCollector {
         // A client's open reference may have reached only some of the servers, so any one of them can keep the file.
         // Or it may have reached none yet, if that client is paused or its link is slow.
         let is_closed = |it: &Inspected| !it.referenced && it.has_all_opens_of(*watched_for);
-        if stays_nameless(&before, &after) && is_closed(now) && peers().all(is_closed) {
+        let may_go = warrant.is_some() || after.life == Life::Unborn;
+        if may_go && stays_nameless(&before, &after) && is_closed(now) && peers().all(is_closed) {
             steps.extend(self.begin(
                 inode,
                 Step::CollectOrphan,

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, process};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 use rustix::process::geteuid;
 use sixfold_store::{FolderBay, FolderDisk, Identity};
 
@@ -51,6 +52,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 Identity::of_folder(&data)?.with_context(|| format!("{} holds no store", data.display()));
             let (_, owner) = store?;
             for drive in lists::paths(&drives) {
+                check_is_mounted(&drive, &data)?;
                 add(&drive, owner, Some(data.metadata()?.uid()))?;
                 say(format_args!("{} is now a drive of {owner}.", drive.display()));
             }
@@ -67,6 +69,11 @@ pub(crate) fn run(command: Command) -> Result<()> {
             ));
         }
         Command::Drain { cancel, drive } => {
+            // A drive that was a data folder belongs to the server's user.
+            let facts = drive.metadata().with_context(|| format!("cannot find {}", drive.display()))?;
+            if geteuid().is_root() && facts.uid() != 0 {
+                return Err(start_again_as(&facts));
+            }
             trust::check_file(&drive)?;
             let label =
                 FolderBay::label(&drive)?.with_context(|| format!("{} holds no drive", drive.display()))?;
@@ -85,6 +92,22 @@ pub(crate) fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
+/// A drive that has failed to mount leaves a bare folder on the system's disk. Only a trial has those, with all on one disk.
+fn check_is_mounted(bay: &Path, data: &Path) -> Result<()> {
+    let is_mounted = |folder: &Path| {
+        let facts = rustix::fs::statx(CWD, folder, AtFlags::empty(), StatxFlags::empty());
+        facts.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+    };
+    let device = bay.metadata().with_context(|| format!("cannot find {}", bay.display()))?.dev();
+    if !is_mounted(bay) {
+        let mut neighbours = fs::read_dir(bay.join(".."))?.flatten();
+        let is_trial = device == data.metadata()?.dev() && !neighbours.any(|it| is_mounted(&it.path()));
+        ensure!(is_trial, "nothing is mounted on {}; mount the drive there first", bay.display());
+        tracing::warn!("nothing is mounted on {}, so it shares the data folder's disk", bay.display());
+    }
+    Ok(())
+}
+
 /// Has root give `new` to the server's user, and start again as that user, who must own all that is made.
 fn become_owner_of(old: &Path, new: &Path) -> Result<()> {
     let facts = old.metadata().with_context(|| format!("cannot find {}", old.display()))?;
@@ -92,10 +115,16 @@ fn become_owner_of(old: &Path, new: &Path) -> Result<()> {
     if geteuid().is_root() && facts.uid() != 0 {
         ensure!(new.metadata()?.uid() == facts.uid() || is_empty(new)?, "{} is not empty", new.display());
         lchown(new, Some(facts.uid()), Some(facts.gid()))?;
-        let mut again = process::Command::new(env::current_exe()?);
-        return Err(again.args(env::args_os().skip(1)).uid(facts.uid()).gid(facts.gid()).exec().into());
+        return Err(start_again_as(&facts));
     }
     trust::check_own_folder(old).and_then(|()| trust::check_own_folder(new))
+}
+
+fn start_again_as(owner: &fs::Metadata) -> anyhow::Error {
+    let again = |program| {
+        process::Command::new(program).args(env::args_os().skip(1)).uid(owner.uid()).gid(owner.gid()).exec()
+    };
+    env::current_exe().map_or_else(|error| error, again).into()
 }
 
 pub(crate) fn add(bay: &Path, owner: Identity, user: Option<u32>) -> Result<()> {

@@ -35,7 +35,11 @@ pub(crate) enum Command {
     /// Delete a snapshot, and free what only it holds.
     Delete {
         /// The snapshot.
-        name: String,
+        #[arg(required_unless_present = "stranded")]
+        name: Option<String>,
+        /// Delete what is left of the snapshots that set 0 lost when it went back in time.
+        #[arg(long, conflicts_with = "name")]
+        stranded: bool,
         #[command(flatten)]
         access: access::Args,
     },
@@ -84,7 +88,8 @@ fn interval(text: &str) -> Result<Duration> {
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { name, access } => on(&access, |client| create(client, name)),
-        Command::Delete { name, access } => on(&access, |client| delete(client, name)),
+        Command::Delete { name: Some(name), access, .. } => on(&access, |client| delete(client, name)),
+        Command::Delete { name: None, access, .. } => on(&access, delete_stranded),
         Command::List(Inquiry { access, json }) => {
             let connection = connect(&access)?;
             let listing = list(connection.client().clone(), connection.volume().has_snapshot_schedule());
@@ -143,6 +148,13 @@ async fn delete(client: Client, name: String) -> Result<()> {
     Ok(())
 }
 
+async fn delete_stranded(client: Client) -> Result<()> {
+    let stranded = snapshots::catalog(&client).await?.stranded;
+    snapshots::delete(&client, stranded.iter().copied().collect()).await?;
+    say(format_args!("Deleted {} stranded snapshots.", stranded.len()));
+    Ok(())
+}
+
 async fn schedule(client: Client, interval: Duration) -> Result<()> {
     let catalog = snapshots::set_interval(&client, interval).await?;
     // The servers of a volume that has never had a snapshot do not look at the catalog.
@@ -157,6 +169,7 @@ async fn schedule(client: Client, interval: Duration) -> Result<()> {
 struct Listing {
     schedule_minutes: Schedule,
     snapshots: Vec<Line>,
+    stranded: usize,
 }
 
 #[derive(Serialize)]
@@ -176,6 +189,7 @@ async fn list(client: Client, has_schedule: bool) -> Result<Listing> {
     let mut listing = Listing {
         schedule_minutes: Schedule(catalog.interval(has_schedule).map(|it| it.as_secs() / 60)),
         snapshots: Vec::new(),
+        stranded: catalog.stranded.len(),
     };
     for Snapshot { era, name, taken_at, is_scheduled } in catalog.snapshots {
         let own_bytes = snapshots::own_bytes(&client, era).await;
@@ -290,6 +304,15 @@ impl fmt::Display for Listing {
                     own_bytes.map_or("?".into(), size)
                 )?;
             }
+        }
+        if self.stranded > 0 {
+            writeln!(
+                f,
+                "Set 0 has gone back in time, and the other sets still keep {} later snapshots. No snapshot is thinned out \
+                 until set 0 has its right folders back, or you run {}.",
+                self.stranded,
+                command("snapshot delete --stranded")
+            )?;
         }
         self.schedule_minutes.fmt(f)
     }

@@ -7,10 +7,10 @@
 //! if its drive has been away for long, or has it shorter than its row says, as an old copy does. The fragments in lost
 //! segments are [owed]. All that is worked out from the rows and the drives, so a restart need remember none of it.
 //!
-//! Nothing is freed on a drive until the store is known to be intact, or while a copy of it lies in its data folder. The
-//! segments that an old or empty store does not know may be just those that the right one needs.
+//! The segments that an old or empty store does not know may be just those that the right one needs, so [freeing] has rules of its own.
 
 mod bay_job;
+mod freeing;
 pub(crate) mod moved;
 pub(crate) mod mover;
 pub(crate) mod owed;
@@ -19,14 +19,15 @@ mod routes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
-use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
+use sixfold_protocol::Instant;
 use sixfold_protocol::drive::{DriveHealth, DriveState};
-use sixfold_protocol::{Instant, unless_planted};
+use sixfold_protocol::generation::Generation;
 
 use self::bay_job::{BayJob, Task};
+use self::freeing::{Dying, Freeing};
 use self::moved::{Keys, Moved};
 use self::mover::{Move, Mover, Piece, Pressure, Search};
 use self::owed::{Owed, OwedSearch};
@@ -38,7 +39,7 @@ use crate::error::Result;
 use crate::format::{self, row};
 use crate::reclaim::ReadGuard;
 use crate::segments::SegmentRow;
-use crate::span::{Dead, SEGMENT, not_empty, numbered_segments};
+use crate::span::{Dead, SEGMENT, not_empty};
 use crate::storage::Storage;
 use crate::{Identity, Options};
 
@@ -58,8 +59,10 @@ pub(crate) struct Drives {
     list_at: Option<Instant>,
     bays: BTreeMap<String, BayState>,
     drives: BTreeMap<DriveId, Drive>,
-    /// Whether one that the store knows nothing of has been found since the last tick.
+    /// Whether one that no store has used has been found since the last tick.
     has_new_drive: bool,
+    /// How often one that holds fragments has been found since the store was opened.
+    returns: u64,
     mover: Mover,
     /// The end of flash when the last survey began, and when the next may.
     surveyed: Option<(u64, Pressure, Instant)>,
@@ -72,7 +75,6 @@ pub(crate) struct Drives {
     /// What the next checkpoint is to be given, and what the running one has been.
     unsaved: Unsaved,
     saving: Unsaved,
-    /// What each checkpoint has left dead, until the reads that began before it have ended.
     dying: VecDeque<Dying>,
 }
 
@@ -89,6 +91,7 @@ struct Drive {
     /// Its bay, and what was last seen of it there.
     name: Option<String>,
     found: Option<Found>,
+    is_synced: bool,
     /// The length of each of its files, once they have been listed.
     files: Option<BTreeMap<u64, u64>>,
     /// When that is done again, since a file can also vanish from a drive that stays.
@@ -105,36 +108,17 @@ struct Drive {
     owed_bytes: u64,
     /// The address of its next piece.
     next: Option<u64>,
-    /// Blocks to punch out, and whether it may have files that no row names.
-    dead: Dead,
-    may_have_strays: bool,
+    freeing: Freeing,
 }
 
 /// What the mover has done between two checkpoints.
 #[derive(Default)]
 struct Unsaved {
     pieces: Vec<Piece>,
-    bytes: u64,
+    bytes: BTreeMap<DriveId, u64>,
     moved: Vec<Moved>,
     /// The segments that will get no more pieces.
     closed: Vec<u64>,
-}
-
-struct Dying {
-    reads: Weak<()>,
-    blocks: Vec<Range<u64>>,
-    segments: Vec<u64>,
-}
-
-/// What a store's peers have shown of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
-    /// It may be an old or empty store that has been started by mistake.
-    Unproven,
-    /// It has lost data, and they are refilling it.
-    Rebuilding,
-    /// It lacks nothing.
-    Intact,
 }
 
 /// How things stand in the rest of the store.
@@ -142,8 +126,14 @@ pub enum Standing {
 pub(crate) struct Flash {
     pub end: u64,
     pub pressure: Pressure,
-    pub standing: Standing,
-    pub has_copies: bool,
+    /// The last that it has synced, whether a drive has noted one that it lacks, and whether it has synced a loss.
+    pub generation: Option<Generation>,
+    pub is_behind_drives: bool,
+    pub has_loss: bool,
+    /// See [`Store::set_sound`](crate::Store::set_sound).
+    pub is_sound: bool,
+    pub has_kept_copies: bool,
+    pub has_damaged_stores: bool,
 }
 
 pub(crate) enum DriveWork {
@@ -168,7 +158,7 @@ impl DriveWork {
 }
 
 impl Drives {
-    /// Looks into each bay once, on the caller's thread, so that all can be read at once.
+    /// Looks into each bay once and syncs it, on the caller's thread, so that all can be read at once.
     pub(crate) fn open(
         storage: Arc<Storage>,
         owner: Identity,
@@ -186,6 +176,7 @@ impl Drives {
             bays,
             drives,
             has_new_drive: false,
+            returns: 0,
             mover,
             surveyed,
             surveyed_for: BTreeSet::new(),
@@ -206,6 +197,11 @@ impl Drives {
         all.handle_bays(storage.disk().bays());
         for (name, bay) in Vec::from_iter(all.bays.iter().map(|(name, it)| (name.clone(), it.bay.clone()))) {
             all.handle_look(&name, bay.look());
+            let found = all.bays[&name].holds.ok().and_then(|id| all.drives.get_mut(&id));
+            if let Some(drive) = found {
+                drive.is_synced =
+                    drive.found.is_some_and(|it| options.is_backup || bay.sync(it.label).is_ok());
+            }
         }
         Vec::from_iter(all.drives.keys().copied()).into_iter().for_each(|id| all.review(id));
         Ok(all)
@@ -214,6 +210,11 @@ impl Drives {
     /// Whether the store has no drives, and no place for any.
     pub(crate) fn is_unused(&self) -> bool {
         self.list_at.is_none() && self.bays.is_empty() && self.drives.is_empty()
+    }
+
+    /// Whether rows name drives, and the store has no place for any.
+    pub(crate) fn lacks_bays(&self) -> bool {
+        self.list_at.is_none() && !self.drives.is_empty()
     }
 
     pub(crate) fn tick(&mut self, now: Instant) {
@@ -230,8 +231,13 @@ impl Drives {
             });
         }
         self.owed.tick(now, self.storage.routes().has_lost());
-        self.drives.retain(|_, drive| {
-            drive.found.is_some() || drive.is_failing || !drive.rows.is_empty() || drive.next.is_some()
+        self.drives.retain(|id, drive| {
+            let has_unsaved = self.unsaved.bytes.contains_key(id) || self.saving.bytes.contains_key(id);
+            drive.found.is_some()
+                || drive.is_failing
+                || !drive.rows.is_empty()
+                || drive.next.is_some()
+                || has_unsaved
         });
     }
 
@@ -278,14 +284,23 @@ impl Drives {
 
     /// Whether a drive that holds fragments is unchecked, or the store has not yet dealt with all that it owes.
     pub(crate) fn may_lack_fragments(&self) -> bool {
+        self.awaits_any() || !self.options.is_backup && self.owed.is_active()
+    }
+
+    pub(crate) fn awaits_any(&self) -> bool {
         let is_unchecked =
             |drive: &Drive| drive.files.is_none() && !drive.is_given_up && drive.held_bytes > 0;
-        !self.options.is_backup && (self.owed.is_active() || self.drives.values().any(is_unchecked))
+        !self.options.is_backup && self.drives.values().any(is_unchecked)
+    }
+
+    /// Reads have passed over a drive if this has changed since they began.
+    pub(crate) fn returns(&self) -> u64 {
+        self.returns
     }
 
     /// Rebuilt fragments pass through flash, and must not take the room that clients need there.
-    pub(crate) fn poll_owed(&mut self, flash: Flash) -> Option<DriveWork> {
-        (flash.pressure < Pressure::High).then(|| self.owed.poll_search()).flatten().map(DriveWork::Owed)
+    pub(crate) fn poll_owed(&mut self, pressure: Pressure) -> Option<DriveWork> {
+        (pressure < Pressure::High).then(|| self.owed.poll_search()).flatten().map(DriveWork::Owed)
     }
 
     pub(crate) fn handle_repaired(&mut self) {
@@ -298,18 +313,8 @@ impl Drives {
             return Some(DriveWork::List(Ok(None)));
         }
         self.bury();
-        let has_room = self.has_room();
-        // An old store has no other way to find room for a rebuild.
-        let is_stuck = flash.standing == Standing::Rebuilding && !has_room && flash.pressure > Pressure::None;
-        let may_free = !self.options.is_backup
-            && unless_planted!(
-                !flash.has_copies && (flash.standing == Standing::Intact || is_stuck),
-                "free-drives-of-any-store",
-                true
-            );
-        let search =
-            (has_room && !self.options.is_backup).then(|| self.poll_search(flash, may_free)).flatten();
-        search.or_else(|| self.poll_upkeep(may_free)).or_else(|| self.poll_move(guard))
+        let search = (self.has_room() && !self.options.is_backup).then(|| self.poll_search(flash)).flatten();
+        search.or_else(|| self.poll_upkeep(flash)).or_else(|| self.poll_move(guard))
     }
 
     fn has_room(&self) -> bool {
@@ -326,7 +331,9 @@ impl Drives {
     }
 
     pub(crate) fn is_emptying(&self) -> bool {
+        let is_draining = |drive: &Drive| drive.state() == DriveState::Draining && !drive.is_empty();
         self.unsaved.pieces.iter().any(|piece| piece.leaves_drive)
+            || self.unsaved().is_some() && self.drives.values().any(is_draining)
     }
 
     pub(crate) fn held_bytes(&self) -> u64 {
@@ -338,12 +345,13 @@ impl Drives {
         self.has_unsaved() || self.has_room() && self.mover.has_work()
     }
 
-    fn poll_search(&mut self, flash: Flash, may_free: bool) -> Option<DriveWork> {
+    fn poll_search(&mut self, flash: Flash) -> Option<DriveWork> {
+        let may_even_out = self.may_even_out(flash);
         let takers = self.drives.values().filter(|drive| drive.has_room(self.options.piece_bytes));
         let least = takers.map(Drive::fullness).min().unwrap_or(u64::MAX);
         for drive in self.drives.values_mut() {
             let margin = if drive.is_too_full { NEARLY_EVEN } else { UNEVEN };
-            let is_too_full = may_free && drive.fullness() > least.saturating_add(margin);
+            let is_too_full = may_even_out && drive.fullness() > least.saturating_add(margin);
             if std::mem::replace(&mut drive.is_too_full, is_too_full) && !is_too_full {
                 self.mover.forget_leaving();
                 self.surveyed_for.clear();
@@ -365,34 +373,20 @@ impl Drives {
         search.map(|search| DriveWork::Search(Box::new(search)))
     }
 
-    fn poll_upkeep(&mut self, may_free: bool) -> Option<DriveWork> {
-        for (name, state) in &mut self.bays {
-            let Some(look_at) = state.look_at else { continue };
-            let drive = state.holds.ok().and_then(|id| Some((id, self.drives.get(&id)?)));
-            let task = drive.and_then(|(id, drive)| {
-                let label = drive.found?.label;
-                let Some(files) = drive.files.as_ref().filter(|_| self.now < drive.list_at) else {
-                    return Some(Task::List(label, BTreeMap::new()));
-                };
-                (may_free && !drive.is_failing && (drive.may_have_strays || !drive.dead.is_empty())).then(
-                    || {
-                        let is_stray = |number: &u64| self.storage.routes().drive_of(*number) != Some(id);
-                        let strays = files.keys().copied().filter(|it| drive.may_have_strays && is_stray(it));
-                        Task::Free(label, strays.collect(), drive.dead.clone())
-                    },
-                )
+    fn poll_upkeep(&mut self, flash: Flash) -> Option<DriveWork> {
+        let job = self.bays.iter().find_map(|(name, state)| {
+            let (look_at, drive) = (state.look_at?, state.holds.ok().and_then(|id| self.drives.get(&id)));
+            let task = drive.and_then(|drive| match drive.found?.label {
+                label if !drive.is_synced && !self.options.is_backup => Some(Task::Sync(label)),
+                label if drive.files.is_none() || self.now >= drive.list_at => {
+                    Some(Task::List(label, BTreeMap::new()))
+                }
+                label => self.next_chore(drive, label, flash),
             });
-            if task.is_some() || look_at <= self.now {
-                state.look_at = None;
-                return Some(DriveWork::Bay(Box::new(BayJob::new(
-                    name,
-                    &state.bay,
-                    drive.map(|it| it.1),
-                    task,
-                ))));
-            }
-        }
-        None
+            (task.is_some() || look_at <= self.now).then(|| BayJob::new(name, &state.bay, drive, task))
+        })?;
+        self.bays.get_mut(&job.name)?.look_at = None;
+        Some(DriveWork::Bay(Box::new(job)))
     }
 
     /// The emptiest drive that is idle gets the next piece. So a busy store uses all at once.
@@ -437,22 +431,21 @@ impl Drives {
 
     /// Returns any error after which the drive has to be listed again.
     fn handle_task(&mut self, task: Task, outcome: io::Result<()>, dead: &mut Dead) -> Option<io::Error> {
-        let (id, writes) = (task.label().id, !matches!(task, Task::List(..)));
+        let (id, writes) = (task.label().id, matches!(task, Task::Free(..) | Task::Move(..)));
         let drive = self.drives.entry(id).or_default();
         match (task, &outcome) {
+            (Task::Sync(_), Ok(())) => drive.is_synced = true,
             (Task::List(_, files), Ok(())) => {
                 self.next_segment =
                     self.next_segment.max(files.last_key_value().map_or(0, |(last, _)| last + 1));
-                drive.handle_listed(files, self.first_of_run);
+                let has_stayed = drive.files.replace(files).is_some();
+                (drive.away_since, drive.is_given_up) = (None, false);
+                drive.find_leftovers(id, self.storage.routes(), has_stayed, self.first_of_run);
                 drive.list_at = self.now + self.options.drive_patience;
                 self.review(id);
             }
-            (Task::Free(_, strays, blocks), Ok(())) => {
-                blocks.into_iter().for_each(|blocks| drive.dead.remove(blocks));
-                drive.files.iter_mut().for_each(|files| strays.iter().for_each(|it| _ = files.remove(it)));
-                let is_stray = |number: &u64| self.storage.routes().drive_of(*number) != Some(id);
-                drive.may_have_strays &= drive.files.iter().flat_map(BTreeMap::keys).any(is_stray);
-            }
+            (Task::Note(..), Ok(())) => drive.handle_noted(self.now),
+            (Task::Free(_, garbage), Ok(())) => drive.handle_garbage_freed(&garbage),
             (Task::Move(_, done), Ok(())) => {
                 let (used, end) = (done.end(), done.end().next_multiple_of(BLOCK));
                 dead.extend(not_empty(Some(used..end)));
@@ -460,7 +453,7 @@ impl Drives {
                 if let Some(files) = drive.files.as_mut().filter(|_| end > done.address) {
                     files.insert(end / SEGMENT, end % SEGMENT);
                 }
-                self.unsaved.bytes += end - done.address;
+                *self.unsaved.bytes.entry(id).or_default() += end - done.address;
                 self.unsaved.pieces.push(done.piece);
                 self.unsaved.moved.extend(done.moved);
             }
@@ -516,6 +509,9 @@ impl Drives {
                 |it: &Found| drive.found.is_some_and(|old| (old.label, old.stamp) == (it.label, it.stamp));
             if let Some(found) = now_holds.ok().filter(is_same) {
                 drive.found = Some(found);
+                self.unsaved
+                    .closed
+                    .extend(drive.next.take_if(|_| found.is_draining).map(|next| next / SEGMENT));
                 return;
             }
             tracing::warn!(
@@ -523,15 +519,16 @@ impl Drives {
                 error = look.err().map(tracing::field::display),
                 "a drive has gone away"
             );
-            (drive.found, drive.files) = (None, None);
+            (drive.found, drive.files, drive.is_synced) = (None, None, false);
             self.unsaved.closed.extend(drive.next.take().map(|next| next / SEGMENT));
             self.review(id);
         }
         if let Ok(found) = now_holds {
             tracing::info!(drive = name, id = %found.label.id, "using a drive");
-            let is_new = !self.drives.contains_key(&found.label.id);
+            let is_new = !self.drives.contains_key(&found.label.id) && found.note.is_none();
             let drive = self.drive(found.label.id);
             (drive.name, drive.found) = (Some(name.into()), Some(found));
+            self.returns += u64::from(!drive.rows.is_empty());
             self.review(found.label.id);
             self.has_new_drive |= is_new;
         }
@@ -545,17 +542,11 @@ impl Drives {
     /// The bytes and the rows that the next checkpoint will move, unless it has nothing to do for the drives.
     pub(crate) fn unsaved(&self) -> Option<(u64, usize)> {
         let has_any = !(self.unsaved.pieces.is_empty() && self.unsaved.closed.is_empty());
-        has_any.then_some((self.unsaved.bytes, self.unsaved.moved.len()))
+        has_any.then_some((self.unsaved.bytes.values().sum(), self.unsaved.moved.len()))
     }
 
     pub(crate) fn next_segment(&self) -> u64 {
         if self.next_segment == FIRST_SEGMENT { 0 } else { self.next_segment }
-    }
-
-    /// The dead blocks that a restart would have to punch.
-    pub(crate) fn backlog(&self) -> impl Iterator<Item = Range<u64>> {
-        let dying = self.dying.iter().flat_map(|dying| &dying.blocks);
-        dying.chain(self.drives.values().flat_map(|drive| drive.dead.iter())).cloned()
     }
 
     pub(crate) fn begin_checkpoint(&mut self) -> Vec<Moved> {
@@ -593,47 +584,6 @@ impl Drives {
         unused
     }
 
-    /// Takes the drives' blocks out of those that have been `freed`. They go with the `segments` once `reads` has ended.
-    pub(crate) fn handle_freed(
-        &mut self,
-        freed: &mut Vec<Range<u64>>,
-        segments: Vec<u64>,
-        reads: &ReadGuard,
-    ) {
-        if self.is_unused() {
-            return;
-        }
-        // A drive that was a data folder has its segments among those of the flash.
-        let in_segments = freed.drain(..).flat_map(numbered_segments);
-        *freed = in_segments
-            .map(|(number, offsets)| number * SEGMENT + offsets.start..number * SEGMENT + offsets.end)
-            .collect();
-        let blocks =
-            Vec::from_iter(freed.extract_if(.., |blocks| !self.storage.routes().is_on_flash(blocks.start)));
-        self.dying.push_back(Dying { reads: Arc::downgrade(reads), blocks, segments });
-    }
-
-    fn bury(&mut self) {
-        while let Some(Dying { blocks, segments, .. }) =
-            self.dying.pop_front_if(|it| it.reads.strong_count() == 0)
-        {
-            for number in segments {
-                let drive = self.storage.routes().remove(number).and_then(|id| self.drives.get_mut(&id));
-                drive.into_iter().for_each(|drive| {
-                    drive.may_have_strays = true;
-                    drive.dead.remove(number * SEGMENT..(number + 1) * SEGMENT);
-                });
-            }
-            for (number, offsets) in blocks.into_iter().flat_map(numbered_segments) {
-                if let Some(drive) =
-                    self.storage.routes().drive_of(number).and_then(|id| self.drives.get_mut(&id))
-                {
-                    drive.dead.insert(number * SEGMENT + offsets.start..number * SEGMENT + offsets.end);
-                }
-            }
-        }
-    }
-
     /// The size of the drives that take pieces, and their room for more.
     pub(crate) fn space(&self) -> (u64, u64) {
         let used = self.drives.values().filter(|drive| drive.state() == DriveState::Working);
@@ -643,14 +593,18 @@ impl Drives {
 
     pub(crate) fn health(&self) -> Vec<DriveHealth> {
         // One that has failed is remembered, in case it comes back.
-        let is_needed = |(_, drive): &(_, &Drive)| drive.found.is_some() || !drive.rows.is_empty();
+        let unsaved =
+            |id| [&self.unsaved, &self.saving].iter().filter_map(|it| it.bytes.get(&id)).sum::<u64>();
+        let is_needed =
+            |(id, drive): &(&_, &Drive)| drive.found.is_some() || !drive.rows.is_empty() || unsaved(**id) > 0;
         let drives = self.drives.iter().filter(is_needed).map(|(&id, drive)| DriveHealth {
             name: drive.name(id),
             state: drive.state(),
             total_bytes: drive.found.map_or(0, |found| found.total_bytes),
             free_bytes: drive.found.map_or(0, |found| found.free_bytes),
-            held_bytes: drive.held_bytes,
+            held_bytes: drive.held_bytes + unsaved(id),
             owed_bytes: drive.owed_bytes,
+            is_drained: drive.state() == DriveState::Draining && drive.is_empty(),
         });
         let mut all = Vec::from_iter(drives);
         for (name, BayState { holds, .. }) in &self.bays {
@@ -679,6 +633,11 @@ impl Drive {
         }
     }
 
+    /// A segment is deleted only once neither this store nor another can need it.
+    fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.files.as_ref().is_some_and(BTreeMap::is_empty)
+    }
+
     fn room_bytes(&self) -> u64 {
         self.found.map_or(0, |found| found.free_bytes.saturating_sub(found.total_bytes / RESERVE_SHARE))
     }
@@ -697,16 +656,5 @@ impl Drive {
         self.held_bytes > self.owed_bytes
             && self.files.is_some()
             && (self.is_too_full || self.state() != DriveState::Working)
-    }
-
-    /// A segment of an earlier run may end in pieces that no checkpoint has saved.
-    fn handle_listed(&mut self, files: BTreeMap<u64, u64>, first_of_run: u64) {
-        for (_, row) in self.rows.range(..first_of_run).filter(|_| self.files.is_none()) {
-            let unsaved = row.length.next_multiple_of(BLOCK)..files.get(&row.number).copied().unwrap_or(0);
-            let base = row.number * SEGMENT;
-            self.dead.extend(not_empty(Some(base + unsaved.start..base + unsaved.end.min(SEGMENT))));
-        }
-        self.may_have_strays |= self.files.as_ref() != Some(&files);
-        (self.files, self.away_since, self.is_given_up) = (Some(files), None, false);
     }
 }

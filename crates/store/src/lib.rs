@@ -59,7 +59,6 @@ pub use disk::{
     AWAY, BLOCK, Batch, Bay, Bays, Blocks, Cache, Disk, DriveId, FileName, FolderBay, FolderDisk, Found,
     Index, Label, OtherStores, Scan, convert_to_drive,
 };
-pub use drives::Standing;
 pub use error::StoreError;
 pub use format::FORMAT;
 pub use identity::Identity;

@@ -1,13 +1,13 @@
 //! The store as its server sees it. It owns the parts, and orders the calls to them.
 
 mod history;
+mod on_drives;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::Serialize;
-use sixfold_protocol::drive::DriveHealth;
 use sixfold_protocol::entry::{Extent, FragmentRange, LogEntry};
 use sixfold_protocol::generation::{Superblock, Synced};
 use sixfold_protocol::inventory::{self, Scope};
@@ -21,9 +21,9 @@ pub use self::history::At;
 use crate::capacity::Capacity;
 use crate::checkpoint::{Checkpoint, Mark};
 use crate::disk::{Disk, FileName, OtherStores};
+use crate::drives::Drives;
 use crate::drives::mover::Pressure;
 use crate::drives::owed::{self, Runs as OwedRuns};
-use crate::drives::{Drives, Flash, Standing};
 use crate::error::Result;
 use crate::extent_store::ExtentStore;
 use crate::format::row;
@@ -94,7 +94,7 @@ pub struct Store {
     writing_jobs: usize,
     kept_copies: KeptCopies,
     drives: Drives,
-    standing: Standing,
+    is_sound: bool,
     /// The bytes of all segments that the index refers to.
     indexed_bytes: u64,
     stats: Stats,
@@ -153,7 +153,7 @@ impl Store {
             capacity: Capacity::new(space, options.reserve_bytes),
             kept_copies: KeptCopies::new(storage.disk().other_stores()?),
             drives: Drives::open(storage.clone(), identity, options, mark.next_drive_segment)?,
-            standing: Standing::Unproven,
+            is_sound: false,
             indexed_bytes: segments::live_bytes(&storage)?,
             storage,
             options: options.for_disk(space.total_bytes),
@@ -458,51 +458,26 @@ impl Store {
         self.segment_checker.is_active() || self.drives.may_lack_fragments()
     }
 
-    /// Nothing is freed on the store's drives until it is intact, unless its rebuild has no other room.
-    pub fn set_standing(&mut self, standing: Standing) {
-        self.standing = standing;
-    }
-
-    /// Whether the store has any drive, or a place for one.
-    pub fn has_drives(&self) -> bool {
-        !self.drives.is_unused()
-    }
-
     /// About how many bytes its fragments take. Those that have been replaced count until the next checkpoint.
     pub fn stored_bytes(&self) -> u64 {
         self.indexed_bytes + self.memtables.bulk_bytes()
     }
 
-    /// Each drive, and each bay that has none.
-    pub fn drives(&self) -> Vec<DriveHealth> {
-        self.drives.health()
-    }
-
-    fn flash(&self) -> Flash {
-        let OtherStores { damaged, kept, .. } = self.other_stores();
-        Flash {
-            end: self.extent_store.first_unwritten(),
-            pressure: self.unclaimed().pressure(),
-            standing: self.standing,
-            has_copies: !(damaged.is_empty() && kept.is_empty()),
-        }
-    }
-
     /// Has jobs read the next fragments of an unverified store, unless enough are doing so. The bad ones are
     /// [reported](Self::poll_damaged).
     pub fn verify_more(&mut self) {
-        while let Some(step) = self.verifier.poll_step(self.drives.count(), self.reclaimer.guard()) {
+        while let Some(step) = self.verifier.poll_step(&self.drives, self.reclaimer.guard()) {
             self.jobs.push(StoreWork::Verify(step));
         }
         self.drives
-            .poll_owed(self.flash())
+            .poll_owed(self.unclaimed().pressure())
             .into_iter()
             .for_each(|work| self.jobs.push(StoreWork::Drives(work)));
     }
 
     /// Takes note that all reported fragments have been dealt with. If none is left to read, the store is verified.
     pub fn handle_repaired(&mut self) {
-        self.verifier.end_if_all_read();
+        self.verifier.end_if_all_read(&self.drives);
         self.drives.handle_repaired();
     }
 
@@ -760,11 +735,6 @@ impl Store {
             .or_else(|| {
                 Some(StoreWork::Look(Box::new(self.kept_copies.poll_look(self.unfinished_segment())?)))
             })
-    }
-
-    fn poll_drives(&mut self) -> Option<StoreWork> {
-        let flash = (!self.drives.is_unused()).then(|| self.flash())?;
-        self.drives.poll_work(flash, || self.reclaimer.guard()).map(StoreWork::Drives)
     }
 
     /// Takes note of a finished job. A write that found the disk full is kept, and tried again later.

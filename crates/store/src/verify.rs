@@ -6,6 +6,7 @@
 //! One step reads one drive at a time. So a store with drives cuts its rows into **lanes**, whose steps run side by side.
 
 use crate::disk::{BLOCK, Cache};
+use crate::drives::Drives;
 use crate::drives::moved::Keys;
 use crate::error::Result;
 use crate::format::{self, row};
@@ -25,8 +26,8 @@ pub(crate) enum Verifier {
     Verified,
     Due,
     /// What is left of the lanes that have no step out, and how many have one. With neither, all fragments have been read,
-    /// and the bad ones may still await repair.
-    Reading(Vec<Keys>, usize),
+    /// and the bad ones may still await repair. Last is how often drives had returned when it began.
+    Reading(Vec<Keys>, usize, u64),
 }
 
 /// One job. It leaves of its lane's rows what it has not read.
@@ -50,29 +51,38 @@ impl Verifier {
         !matches!(self, Self::Verified)
     }
 
-    pub(crate) fn poll_step(&mut self, drives: usize, guard: ReadGuard) -> Option<Step> {
+    pub(crate) fn poll_step(&mut self, drives: &Drives, guard: ReadGuard) -> Option<Step> {
         if let Self::Due = self {
-            let count = (LANES_FOR_EACH_DRIVE * drives).clamp(1, LANES_MAX);
+            let count = (LANES_FOR_EACH_DRIVE * drives.count()).clamp(1, LANES_MAX);
             let lane =
                 |lane| [row::Kind::Span, row::Kind::KeptSpan].map(|it| row::share(it, lane, count)).into();
-            *self = Self::Reading((0..count).map(lane).collect(), 0);
+            *self = Self::Reading((0..count).map(lane).collect(), 0, drives.returns());
         }
-        let Self::Reading(lanes, steps) = self else { return None };
+        let Self::Reading(lanes, steps, _) = self else { return None };
         let step = Step { rest: lanes.pop()?, _guard: guard };
         *steps += 1;
         Some(step)
     }
 
     pub(crate) fn handle_step(&mut self, step: Step) {
-        let Self::Reading(lanes, steps) = self else { unreachable!("it reads until its last step is done") };
+        let Self::Reading(lanes, steps, _) = self else {
+            unreachable!("it reads until its last step is done")
+        };
         *steps -= 1;
         lanes.extend(Some(step.rest).filter(|rest| !rest.is_empty()));
     }
 
-    pub(crate) fn end_if_all_read(&mut self) {
-        if matches!(self, Self::Reading(lanes, 0) if lanes.is_empty()) {
-            tracing::info!("this store's fragments have been verified");
-            *self = Self::Verified;
+    /// It has passed over what a drive holds while that was away, and so begins again once the drive is back.
+    pub(crate) fn end_if_all_read(&mut self, drives: &Drives) {
+        match self {
+            Self::Reading(lanes, 0, returns) if lanes.is_empty() && *returns != drives.returns() => {
+                *self = Self::Due
+            }
+            Self::Reading(lanes, 0, _) if lanes.is_empty() && !drives.awaits_any() => {
+                tracing::info!("this store's fragments have been verified");
+                *self = Self::Verified;
+            }
+            _ => {}
         }
     }
 }

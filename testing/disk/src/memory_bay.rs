@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use sixfold_protocol::generation::Generation;
 use sixfold_store::{AWAY, BLOCK, Bay, Blocks, Cache, DriveId, Found, Identity, Label};
 
 /// A simulated bay. Clones are the same bay.
@@ -18,6 +19,7 @@ pub struct MemoryBay(Arc<Mutex<Contents>>);
 pub struct MemoryDrive {
     label: Label,
     is_draining: bool,
+    note: Option<Generation>,
     /// Each segment's length, and its blocks by offset.
     segments: BTreeMap<u64, (u64, BTreeMap<u64, Bytes>)>,
 }
@@ -42,6 +44,8 @@ struct Contents {
     drive: Option<MemoryDrive>,
     /// How many drives have been put in.
     stamp: u64,
+    /// The drive has just been copied, and not synced since.
+    is_dirty: bool,
     capacity: Option<u64>,
     fault: Option<DriveFault>,
     reads: u64,
@@ -52,7 +56,12 @@ struct Contents {
 impl MemoryDrive {
     /// A drive that has just been added.
     pub fn new(owner: Identity, id: u64) -> Self {
-        Self { label: Label { owner, id: DriveId(id) }, is_draining: false, segments: BTreeMap::new() }
+        Self {
+            label: Label { owner, id: DriveId(id) },
+            is_draining: false,
+            note: None,
+            segments: BTreeMap::new(),
+        }
     }
 
     /// The bytes that its segments take.
@@ -67,6 +76,20 @@ impl MemoryBay {
         let contents = &mut *self.0.lock();
         contents.stamp += 1;
         std::mem::replace(&mut contents.drive, drive)
+    }
+
+    /// Puts in a copy that has not been synced.
+    pub fn copy_in(&self, drive: Option<MemoryDrive>) {
+        self.swap(drive);
+        self.0.lock().is_dirty = true;
+    }
+
+    /// Loses what has not been synced.
+    pub fn power_cut(&self) {
+        let contents = &mut *self.0.lock();
+        if std::mem::take(&mut contents.is_dirty) {
+            contents.drive.iter_mut().for_each(|drive| drive.segments.clear());
+        }
     }
 
     /// Puts a copy of the whole device in its place, which no look can tell from the drive itself.
@@ -134,14 +157,30 @@ impl Bay for MemoryBay {
         contents.answer()?;
         let (stamp, total_bytes, free_bytes) =
             (contents.stamp, contents.total_bytes(), contents.free_bytes());
-        let found = |&MemoryDrive { label, is_draining, .. }| Found {
+        let found = |&MemoryDrive { label, is_draining, note, .. }| Found {
             label,
             stamp,
             is_draining,
+            note,
             total_bytes,
             free_bytes,
         };
         Ok(contents.drive.as_ref().map(found))
+    }
+
+    fn sync(&self, drive: Label) -> io::Result<()> {
+        let contents = &mut *self.0.lock();
+        contents.answer()?;
+        contents.drive(drive)?;
+        contents.is_dirty = false;
+        Ok(())
+    }
+
+    fn note(&self, drive: Label, generation: Generation) -> io::Result<()> {
+        let contents = &mut *self.0.lock();
+        contents.answer()?;
+        contents.drive(drive)?.note = Some(generation);
+        Ok(())
     }
 
     fn segments(&self, drive: Label) -> io::Result<BTreeMap<u64, u64>> {

@@ -1,5 +1,6 @@
 //! The catalog of snapshots. It is an item of set 0's counter, which no mount may lock.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::snapshot::{Eras, SNAPSHOTS_MAX};
 use sixfold_protocol::validate::{Checked, Sender, ensure};
+use sixfold_protocol::warrant::Warrant;
 use sixfold_protocol::{InodeId, WallTime, wire};
 
 use super::{Operation, Step, View};
@@ -48,6 +50,8 @@ pub struct Catalog {
     pub snapshots: Vec<Snapshot>,
     /// The time between scheduled snapshots, if an administrator has chosen one. Zero turns them off.
     pub interval: Option<Duration>,
+    /// The snapshots that it lost when set 0 went back in time, and that other sets still keep.
+    pub stranded: BTreeSet<Era>,
 }
 
 impl Catalog {
@@ -58,14 +62,22 @@ impl Catalog {
 
     /// What the servers need to know of it.
     pub fn eras(&self) -> Eras {
-        Eras { newest: Era(0), decided: self.decided, live: self.snapshots.iter().map(|it| it.era).collect() }
+        let live = self.snapshots.iter().map(|it| it.era).chain(self.stranded.iter().copied());
+        Eras { newest: Era(0), decided: self.decided, live: live.collect() }
+    }
+
+    /// An era is dead once it is decided and unlisted. So this comes before anything more is decided.
+    fn adopt(&mut self, known: &Eras) {
+        let lost = self.decided..known.decided;
+        self.stranded.extend(known.live.iter().filter(|era| lost.contains(era)));
+        self.decided = self.decided.max(known.decided);
     }
 
     /// Fails unless there is room for a snapshot with this name.
     pub(crate) fn check_room(&self, name: &str) -> Result<(), Error> {
         match self.find(name.as_bytes()) {
             Some(_) => Err(Error::Exists),
-            None if self.snapshots.len() >= SNAPSHOTS_MAX => Err(Error::TooManyLinks),
+            None if self.snapshots.len() + self.stranded.len() >= SNAPSHOTS_MAX => Err(Error::TooManyLinks),
             None => Ok(()),
         }
     }
@@ -98,11 +110,19 @@ impl Operation for ReadCatalog {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub enum EditCatalog {
     /// Lists a snapshot whose cut has succeeded, unless its era has been decided.
-    Publish(Snapshot),
+    Publish(Snapshot, Eras),
     /// Gives up on the cuts of all eras below this one that have not been published.
-    Abandon(Era),
+    Abandon(Era, Eras),
+    /// Takes in what is known of eras that the catalog has yet to decide, as the two above do first.
+    Adopt(Eras),
     Delete(Vec<Era>),
     Schedule(Duration),
+}
+
+impl EditCatalog {
+    pub(crate) fn abandon(below: Era, listed: &Catalog, _: Warrant) -> Self {
+        Self::Abandon(below, listed.eras())
+    }
 }
 
 impl Operation for EditCatalog {
@@ -117,10 +137,10 @@ impl Operation for EditCatalog {
     fn validate(&self, sender: Sender) -> Checked {
         sender.needs(Role::Admin)?;
         match self {
-            Self::Publish(Snapshot { era: _, name, taken_at: _, is_scheduled: _ }) => {
+            Self::Publish(Snapshot { era: _, name, taken_at: _, is_scheduled: _ }, _) => {
                 ensure(Snapshot::is_name(name), "that is no name for a snapshot")
             }
-            Self::Abandon(_) | Self::Delete(_) | Self::Schedule(_) => Ok(()),
+            Self::Abandon(_, _) | Self::Adopt(_) | Self::Delete(_) | Self::Schedule(_) => Ok(()),
         }
     }
 
@@ -128,18 +148,26 @@ impl Operation for EditCatalog {
         let old = Catalog::of(inode)?;
         let mut new = old.clone();
         match self {
-            Self::Publish(snapshot) if old.snapshots.contains(snapshot) => {}
-            Self::Publish(snapshot) => {
-                old.check_room(&snapshot.name)?;
-                if snapshot.era < old.decided {
+            Self::Publish(snapshot, _) if old.snapshots.contains(snapshot) => {}
+            Self::Publish(snapshot, known) => {
+                new.adopt(known);
+                new.check_room(&snapshot.name)?;
+                if snapshot.era < new.decided {
                     return Err(Error::Conflict(Conflict::Outdated).into());
                 }
                 new.decided = snapshot.era.next();
                 new.snapshots.push(snapshot.clone());
             }
             Self::Schedule(interval) => new.interval = Some(*interval),
-            Self::Abandon(era) => new.decided = old.decided.max(*era),
-            Self::Delete(eras) => new.snapshots.retain(|snapshot| !eras.contains(&snapshot.era)),
+            Self::Abandon(era, known) => {
+                new.adopt(known);
+                new.decided = new.decided.max(*era);
+            }
+            Self::Adopt(known) => new.adopt(known),
+            Self::Delete(eras) => {
+                new.snapshots.retain(|snapshot| !eras.contains(&snapshot.era));
+                new.stranded.retain(|era| !eras.contains(era));
+            }
         }
         let encoded = Bytes::from(wire::encode(&new));
         if new != old {

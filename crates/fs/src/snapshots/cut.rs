@@ -24,26 +24,33 @@ pub(super) fn sets(client: &Client) -> impl Iterator<Item = SetId> + use<> {
     (0..client.sets() as u16).map(SetId)
 }
 
-/// Gives the era to end. The catalog must have been read before this began.
-pub(super) async fn prepare(client: &Client, listed: &Catalog) -> Result<Era> {
-    let newest =
+/// Gives the era to end, and the snapshots that any set keeps. The catalog must have been read before this began.
+pub(super) async fn prepare(client: &Client, listed: &Catalog) -> Result<(Era, Eras)> {
+    let sets =
         join_all(Vec::from_iter(sets(client).map(|set| prepare_set(client, set, listed.eras())))).await;
-    newest.into_iter().try_fold(listed.decided, |era, newest| Ok(era.max(newest?)))
+    let known =
+        sets.into_iter().try_fold(listed.eras(), |all, eras| eras.map(|eras| all.united_with(eras)))?;
+    Ok((known.newest.max(known.decided), known))
+}
+
+/// All that some servers of one set have said of the eras.
+pub(super) fn eras_in(answers: &[(ServerId, Answer)]) -> Eras {
+    answers.iter().fold(Eras::default(), |all, (_, answer)| match answer {
+        Answer::Eras(eras) => all.joined_with(eras),
+        _ => all,
+    })
 }
 
 /// A set that has not ended the era of a listed snapshot is new, or has gone back in time. It has nothing of that snapshot,
 /// and must know so before a later cut makes it seem to.
-async fn prepare_set(client: &Client, set: SetId, mut told: Eras) -> Result<Era> {
+async fn prepare_set(client: &Client, set: SetId, mut told: Eras) -> Result<Eras> {
     let began = client.now();
     loop {
         let answers = ask_until(client, set.servers(), Query::Eras(told.clone()), WRITE_QUORUM).await;
         if answers.len() >= WRITE_QUORUM {
-            let eras = |(_, answer): &(_, Answer)| {
-                if let Answer::Eras(eras) = answer { eras.newest } else { Era(0) }
-            };
-            let newest = answers.iter().map(eras).max().unwrap_or_default();
-            if told.live.split_off(&newest).is_empty() {
-                return Ok(newest);
+            let known = eras_in(&answers);
+            if told.live.split_off(&known.newest).is_empty() {
+                return Ok(known);
             }
         } else if client.now() - began >= OUTAGE_GRACE {
             let down = set.servers().filter(|server| answers.iter().all(|(other, _)| other != server));

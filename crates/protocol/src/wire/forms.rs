@@ -195,7 +195,7 @@ forms! {
         6 given_up: Vec<AdvisoryLockId>, 7 locks: Vec<AdvisoryLockId>, 8 report_lag: Duration, 9 is_impaired: bool,
         14 missed: Option<Vec<ClientId>>, 15 has_history: Sparse<bool>,
     }
-    struct Eras for snapshot::Eras { 0 newest: Era, 1 decided: Era, 2 live: Set<Era> }
+    pub struct Eras for snapshot::Eras { 0 newest: Era, 1 decided: Era, 2 live: Set<Era> }
     struct Use for project::Use { 0 stripes: u64, 1 files: u64 }
     struct Overdrawn for project::Overdrawn { 0 edition: u64, 1 bytes: Set<ProjectId>, 2 files: Set<ProjectId> }
     enum Cut for snapshot::Cut { 0 Announce(0 pause: Duration), 1 Close, 2 Open }
@@ -218,6 +218,7 @@ forms! {
     }
     struct DriveHealth for crate::drive::DriveHealth {
         0 name: String, 1 state: DriveState, 2 total_bytes: u64, 3 free_bytes: u64, 4 held_bytes: u64, 5 owed_bytes: u64,
+        6 is_drained: Sparse<bool>,
     }
     enum DriveState for crate::drive::DriveState { 0 Working, 1 Draining, 2 Failing, 3 Away, 4 Unformatted, 5 Foreign }
 

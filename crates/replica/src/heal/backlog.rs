@@ -70,6 +70,8 @@ pub(crate) struct Backlog {
     weakest: BTreeSet<InodeId>,
     /// A task is looking for more of them.
     pub(super) is_finding_weakest: bool,
+    /// A task is seeing to the [leftovers](super::leftovers) on the drives.
+    pub(super) is_seeking_warrant: bool,
     /// With each comes whether a client was using it when its repair began.
     repairing: BTreeMap<InodeId, bool>,
     /// Those of them that are repaired together with others, and take no place of their own.

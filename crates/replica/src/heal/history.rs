@@ -118,7 +118,13 @@ impl Healer {
         };
         let found = Vec::from_iter(join_all(self.others().into_iter().map(ask)).await.into_iter().flatten());
         let needed = if route == Route::Salvage { 1 } else { READ_QUORUM };
-        match agreed(&found, needed) {
+        // As with the head, three holders will do once two disks have been given up, if one has gone on from the version.
+        let now = self.now();
+        let lost_disks =
+            if self.local().backlog().has_given_up_two_disks(now) { SET_SIZE - READ_QUORUM } else { 0 };
+        let on_three = || agreed(&found, READ_QUORUM - 1).filter(|it| lost_disks > 0 && it.until.is_some());
+        let is_new = usize::from(lost_disks > 0 && self.local().peering().loss().is_some());
+        match agreed(&found, needed).or_else(on_three) {
             Some(it) if it.version == Version::ZERO => Ok(None),
             Some(it) => {
                 let until = it.until.unwrap_or(end).clamp(era.next(), end);
@@ -126,7 +132,11 @@ impl Healer {
             }
             // A version that is beyond repair must not keep the inode itself from being repaired.
             None if route == Route::Salvage && found.len() == SET_SIZE - 1 => Ok(None),
-            None if route != Route::Salvage && is_beyond_repair(&found) => Ok(None),
+            None if route != Route::Salvage
+                && is_beyond_repair(&found, SET_SIZE - 1 + is_new - lost_disks) =>
+            {
+                Ok(None)
+            }
             None => Err(RetryReason::TooFewSources),
         }
     }
@@ -255,11 +265,11 @@ impl Healer {
     }
 }
 
-/// Whether so many peers will never have a version that it could not be decoded.
-fn is_beyond_repair(found: &[(ServerId, Frozen)]) -> bool {
+/// Whether so many peers will never have a version that it could not be decoded. Only so many `old_peers` have their disks.
+fn is_beyond_repair(found: &[(ServerId, Frozen)], old_peers: usize) -> bool {
     let is_final = |(_, it): &&(_, Frozen)| !matches!(it, Frozen::Unsettled | Frozen::At { until: None, .. });
     let lacking = found.iter().filter(|(_, it)| matches!(it, Frozen::Dead | Frozen::Lost)).count();
-    lacking > SET_SIZE - 1 - READ_QUORUM || found.iter().filter(is_final).count() == SET_SIZE - 1
+    lacking > SET_SIZE - 1 - READ_QUORUM || found.iter().filter(is_final).count() >= old_peers
 }
 
 /// Drops the versions that the snapshots from an era on have.

@@ -3,7 +3,8 @@
 //! `anti_entropy` finds the inodes on which this server is behind, and `repair` copies what it has missed, if need be
 //! by a leader's `relay`. A rebuild takes `small` inodes together and the `weakest` first, at the `pace` that the farm allows.
 //! `unsettled` finds what dead clients began, `tombstones` erases what is left of deleted inodes, and `quarantine` keeps aside what
-//! the peers have forgotten. `ruins` says when to give up on an inode. All are async tasks, which reach their own server
+//! the peers have forgotten. `ruins` says when to give up on an inode, and `leftovers` when to clear the drives.
+//! All are async tasks, which reach their own server
 //! through [`Local`] and the other five through [`Peers`].
 
 mod admission;
@@ -14,6 +15,7 @@ mod chores;
 mod copy;
 mod history;
 mod ledger;
+mod leftovers;
 mod pace;
 mod progress;
 mod quarantine;
@@ -178,6 +180,10 @@ impl Healer {
             && !std::mem::replace(&mut local.backlog().is_finding_weakest, true)
         {
             self.spawn(self.clone().find_weakest());
+        }
+        if !local.backlog().is_seeking_warrant && local.store().wants_warrant() {
+            local.backlog().is_seeking_warrant = true;
+            self.spawn(self.clone().free_leftovers());
         }
         self.start_chores(local);
         if local.backlog().begin_naming() {

@@ -26,6 +26,7 @@ use futures::{StreamExt, stream};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{INSPECT_MAX, Inspected};
 use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER};
+use sixfold_protocol::warrant::{Orphan, Warrant};
 use sixfold_protocol::{ClientId, InodeId, Instant, Version, WRITE_QUORUM, unless_planted};
 
 use super::repair::{is_forgotten, whole};
@@ -81,6 +82,8 @@ pub struct Abandoned {
     pub present: Arc<BTreeSet<ClientId>>,
     /// Those of them that have long been in touch, and so wait for no answer that is a grace period old.
     pub steady: Arc<BTreeSet<ClientId>>,
+    /// The right to delete it, if it has no name.
+    pub warrant: Option<Warrant<Orphan>>,
 }
 
 impl Abandoned {
@@ -218,8 +221,8 @@ impl Queue {
             self.remove(inode).expect("an inode in the order has had an inspection");
         local.stats().gc_inspections += 1;
         let mut now = local.inspect(inode)?;
-        let is_unaudited =
-            self.collector.will_free_space(inode, &now) && first_seen_at >= local.removals_stand_through();
+        let warrant = Warrant::for_orphan(first_seen_at, local.removals_stand_through());
+        let is_unaudited = self.collector.will_free_space(inode, &now) && warrant.is_none();
         now.referenced |= is_unaudited;
         let is_abandoned = now.replica_state.partial || self.collector.is_abandoned(inode, &then, &now);
         let (is_unchanged, since) = (then.replica_state == now.replica_state, local.now());
@@ -236,6 +239,7 @@ impl Queue {
             has_live_writer,
             present: present.clone(),
             steady: steady.clone(),
+            warrant,
         });
         if is_unaudited && is_unchanged && !is_abandoned && now.locks.is_empty() {
             self.unaudited.insert(inode, first_seen_at);

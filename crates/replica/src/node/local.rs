@@ -18,10 +18,11 @@ use sixfold_protocol::ledger::LedgerPage;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::InodeReply;
 use sixfold_protocol::metadata::AdvisoryLockId;
-use sixfold_protocol::query::Inspected;
+use sixfold_protocol::query::{Health, Inspected};
 use sixfold_protocol::relay::{Finding, Offer, Question, Signed, Subject};
 use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::snapshot::Eras;
+use sixfold_protocol::warrant::Warrant;
 use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, SET_SIZE, ServerId, SetId, Version};
 use sixfold_store::{At, Deferred, Extents, InventoryRows, Read, Replica, Store, TombstoneBatch, WalRecord};
 
@@ -130,6 +131,10 @@ impl<'a> Local<'a> {
         queries::inspect(&mut context!(node), None, inode)
     }
 
+    pub(crate) fn health(&mut self) -> Health {
+        self.0.health()
+    }
+
     // Writing.
 
     /// Logs a record that no grant has to wait for, because no client is shown what it changes.
@@ -145,6 +150,10 @@ impl<'a> Local<'a> {
             node.shard.locks.note_caught_up(inode);
         }
         node.shard.acceptor.log_before_reply(&mut context!(node), inode, record, None)
+    }
+
+    pub(crate) fn free_leftovers(&mut self, warrant: Warrant) {
+        self.0.store.free_leftovers(warrant);
     }
 
     pub(crate) fn requeue_tombstones(&mut self, batch: TombstoneBatch) {

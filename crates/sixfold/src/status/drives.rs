@@ -20,14 +20,18 @@ pub(super) fn describe(f: &mut fmt::Formatter, server: ServerId, health: &Health
             size(*flash_bytes)
         )?;
     }
-    for DriveHealth { name, state, total_bytes, free_bytes, held_bytes, owed_bytes } in drives {
+    for DriveHealth { name, state, total_bytes, free_bytes, held_bytes, owed_bytes, is_drained } in drives {
         write!(f, "\n    drive {} of server {server}: ", name.escape_debug())?;
         let held = size(*held_bytes);
         match state {
             DriveState::Working => {
                 write!(f, "holds {held}, {} of {} free", size(*free_bytes), size(*total_bytes))?
             }
-            DriveState::Draining if *held_bytes == 0 => write!(f, "drained")?,
+            DriveState::Draining if *is_drained => write!(f, "drained")?,
+            DriveState::Draining if *held_bytes == 0 => write!(
+                f,
+                "draining; the rest goes once no kept or damaged store, and no file that is beyond repair, may need it"
+            )?,
             DriveState::Draining => write!(f, "draining, {held} left")?,
             DriveState::Failing => write!(f, "has failed a write, {held} left")?,
             DriveState::Away if *held_bytes == 0 => write!(f, "missing or not answering")?,
@@ -49,7 +53,7 @@ pub(super) fn advice(server: ServerId, drive: &DriveHealth) -> Option<String> {
     );
     match drive.state {
         DriveState::Working | DriveState::Foreign => None,
-        DriveState::Draining => (drive.held_bytes == 0).then(|| format!("remove {name}, which is drained.")),
+        DriveState::Draining => drive.is_drained.then(|| format!("remove {name}, which is drained.")),
         DriveState::Failing => Some(format!("replace {name} once nothing is left on it.")),
         DriveState::Away => {
             Some(format!("see that {name} is mounted, or replace it and run {add} on that machine."))

@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::{fmt, io};
 
+use sixfold_protocol::generation::Generation;
+
 use super::{Blocks, Cache};
 use crate::Identity;
 
@@ -42,6 +44,8 @@ pub struct Found {
     pub stamp: u64,
     /// An operator has asked for it to be emptied.
     pub is_draining: bool,
+    /// How far the last store to use it had come, unless none has said.
+    pub note: Option<Generation>,
     /// The size of its file system.
     pub total_bytes: u64,
     /// What is free there.
@@ -53,6 +57,10 @@ pub struct Found {
 pub trait Bay: Send + Sync {
     /// The drive that is there, if any is.
     fn look(&self) -> io::Result<Option<Found>>;
+    /// Makes all that is on it durable.
+    fn sync(&self, drive: Label) -> io::Result<()>;
+    /// Replaces its [note](Found::note).
+    fn note(&self, drive: Label, generation: Generation) -> io::Result<()>;
     /// The length of each segment, by number.
     fn segments(&self, drive: Label) -> io::Result<BTreeMap<u64, u64>>;
     /// The length of one, which is 0 if it is missing.

@@ -13,17 +13,21 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{Advice, OFlags};
-use sixfold_protocol::ServerId;
+use sixfold_protocol::generation::Generation;
+use sixfold_protocol::{BootId, ServerId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder::{PRIVATE, about, file_at, if_found, punch_holes, read_blocks};
 use super::watched::{Turn, WatchedThreads};
-use super::{Bay, Blocks, Cache, DriveId, FileName, Found, Label};
+use super::{Bay, Blocks, Cache, DriveId, FileName, Found, Label, tree};
 use crate::Identity;
 
 const PREFIX: &str = "sixfold-drive.";
 /// An empty file of this name asks the server to empty the drive.
 const DRAINING: &str = "draining";
+/// The file with the drive's [note](Found::note), and its name until it is whole.
+const NOTE: &str = "generation";
+const NEW_NOTE: &str = "generation.new";
 
 /// A client has long asked another server by then.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
@@ -92,9 +96,30 @@ impl Bay for FolderBay {
                 label,
                 stamp: xxh3_64(words.map(u64::to_le_bytes).as_flattened()),
                 is_draining: folder.join(DRAINING).try_exists()?,
+                note: if_found(fs::read(folder.join(NOTE)))?.and_then(|text| parse_note(&text)),
                 total_bytes: space.f_blocks * space.f_frsize,
                 free_bytes: space.f_bavail * space.f_frsize,
             }))
+        })
+    }
+
+    fn sync(&self, drive: Label) -> io::Result<()> {
+        let folder = folder_of(&self.path, drive);
+        self.threads.call(PATIENCE, move || match tree::sync(&folder) {
+            // What is there can still be moved to other drives.
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => Ok(()),
+            synced => synced.map_err(about(&folder)),
+        })
+    }
+
+    fn note(&self, drive: Label, Generation { rebuilds, boot, number, .. }: Generation) -> io::Result<()> {
+        let folder = folder_of(&self.path, drive);
+        self.threads.call(PATIENCE, move || {
+            let file = to_write().create(true).truncate(true).open(folder.join(NEW_NOTE))?;
+            file.write_all_at(format!("{rebuilds} {} {number}\n", boot.0).as_bytes(), 0)?;
+            file.sync_data()?;
+            fs::rename(folder.join(NEW_NOTE), folder.join(NOTE))?;
+            File::open(folder)?.sync_all()
         })
     }
 
@@ -196,6 +221,13 @@ pub(super) fn new_label(owner: Identity) -> io::Result<Label> {
 
 pub(super) fn folder_of(bay: &Path, Label { owner, id }: Label) -> PathBuf {
     bay.join(format!("{PREFIX}{}.{}.{id}", owner.volume, owner.server))
+}
+
+fn parse_note(text: &[u8]) -> Option<Generation> {
+    let words = Vec::from_iter(str::from_utf8(text).ok()?.strip_suffix('\n')?.split(' '));
+    let [rebuilds, boot, number] = words[..] else { return None };
+    let (rebuilds, boot, number) = (rebuilds.parse().ok()?, BootId(boot.parse().ok()?), number.parse().ok()?);
+    Some(Generation { rebuilds, boot, number, ended_at: None })
 }
 
 fn parse_label(name: &str) -> Option<Label> {

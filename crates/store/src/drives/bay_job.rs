@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use sixfold_protocol::generation::Generation;
+
 use super::Drive;
+use super::freeing::Garbage;
 use super::mover::Move;
 use crate::disk::{Bay, Found, Label};
 use crate::error::Result;
-use crate::span::{Dead, numbered_segments};
+use crate::span::numbered_segments;
 use crate::storage::Storage;
 
 pub(crate) struct BayJob {
@@ -22,16 +25,22 @@ pub(crate) struct BayJob {
 }
 
 pub(super) enum Task {
+    /// It may just have been copied here, and `cp` syncs nothing.
+    Sync(Label),
     /// Finds the lengths of the drive's segments.
     List(Label, BTreeMap<u64, u64>),
-    /// Deletes these segments, and punches these blocks out of others.
-    Free(Label, Vec<u64>, Dead),
+    Note(Label, Generation),
+    Free(Label, Garbage),
     Move(Label, Move),
 }
 
 impl Task {
     pub(super) fn label(&self) -> Label {
-        let (Self::List(label, _) | Self::Free(label, ..) | Self::Move(label, _)) = self;
+        let (Self::Sync(label)
+        | Self::List(label, _)
+        | Self::Note(label, _)
+        | Self::Free(label, _)
+        | Self::Move(label, _)) = self;
         *label
     }
 }
@@ -58,8 +67,11 @@ impl BayJob {
         }
         self.outcome = match &mut self.task {
             None => Ok(()),
+            Some(Task::Sync(drive)) => bay.sync(*drive),
             Some(Task::List(drive, files)) => bay.segments(*drive).map(|listed| *files = listed),
-            Some(Task::Free(drive, segments, blocks)) => free(bay, *drive, segments, blocks),
+            // A full drive must stay in use, and the look shows whether the note is there.
+            Some(Task::Note(drive, generation)) => bay.note(*drive, *generation).or(Ok(())),
+            Some(Task::Free(drive, garbage)) => free(bay, *drive, garbage),
             Some(Task::Move(drive, piece)) => piece.run(storage, bay, *drive)?,
         };
         if self.outcome.is_ok() {
@@ -69,7 +81,7 @@ impl BayJob {
     }
 }
 
-fn free(bay: &dyn Bay, drive: Label, segments: &[u64], blocks: &Dead) -> io::Result<()> {
+fn free(bay: &dyn Bay, drive: Label, Garbage { segments, blocks }: &Garbage) -> io::Result<()> {
     segments.iter().try_for_each(|&segment| bay.remove(drive, segment))?;
     let parts = Vec::from_iter(blocks.iter().cloned().flat_map(numbered_segments));
     (parts.chunk_by(|a, b| a.0 == b.0))

@@ -10,9 +10,9 @@ use sixfold_protocol::drive::DriveState;
 use sixfold_protocol::entry::{Change, Extent, FragmentRange};
 use sixfold_protocol::id::Era;
 use sixfold_protocol::metadata::{Life, Metadata};
-use sixfold_protocol::{FRAGMENT, InodeId, Instant, STRIPE, ServerId, SetId};
+use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, STRIPE, ServerId, SetId};
 use sixfold_store::{
-    At, FolderBay, FolderDisk, Identity, Options, Patch, Standing, Store, WalRecord, convert_to_drive,
+    At, FolderBay, FolderDisk, Identity, Options, Patch, Store, WalRecord, convert_to_drive,
 };
 
 use crate::support::*;
@@ -54,7 +54,7 @@ impl Rig {
         let bays = Vec::from_iter((0..drives).map(|_| disk.add_bay()));
         bays.iter().zip(0..).for_each(|(bay, id)| drop(bay.swap(Some(MemoryDrive::new(IDENTITY, id)))));
         let mut store = open_with(disk.clone(), OPTIONS());
-        store.set_standing(Standing::Intact);
+        store.set_sound(true);
         Self { disk, bays, store, now: Instant(0) }
     }
 
@@ -73,6 +73,21 @@ impl Rig {
 
     fn pass(&mut self, seconds: u64) {
         pass(&mut self.store, &mut self.now, seconds);
+    }
+
+    fn pass_without_doubt(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            free_leftovers(&mut self.store);
+            self.pass(1);
+        }
+    }
+
+    /// Has the store sync its next generation, as a server that votes does.
+    fn advance(&mut self) {
+        let mut superblock = self.store.superblock().clone();
+        superblock.history.advance(BootId(1), 0);
+        self.store.write_superblock(&superblock);
+        self.pass(11);
     }
 
     fn on_flash(&self) -> u64 {
@@ -183,9 +198,9 @@ fn the_room_of_a_deleted_file_comes_back_also_to_a_drive_that_was_away_across_a_
     sync(&mut rig.store, FILE, delete(2));
     rig.pass(60);
     rig.restart();
-    rig.store.set_standing(Standing::Intact);
+    rig.store.set_sound(true);
     rig.bays[0].swap(away);
-    rig.pass(60);
+    rig.pass_without_doubt(60);
     assert!((100 * 1024..120 * 1024).contains(&rig.on_drives()), "{}", rig.on_drives());
 }
 
@@ -381,9 +396,10 @@ fn a_store_that_may_be_the_wrong_one_frees_nothing_on_the_drives() {
 
     rig.disk.restore(&Default::default());
     rig.restart();
+    rig.store.set_sound(true);
+    rig.pass(60);
     assert_eq!(rig.on_drives(), used);
-    rig.store.set_standing(Standing::Intact);
-    rig.pass(5);
+    rig.pass_without_doubt(5);
     assert_eq!(rig.on_drives(), 0);
 }
 
@@ -394,15 +410,123 @@ fn only_a_rebuild_that_has_no_room_deletes_what_the_lost_store_had() {
     rig.disk.restore(&Default::default());
     rig.disk.set_capacity(64 << 20);
     rig.restart();
-    rig.store.set_standing(Standing::Rebuilding);
     rig.pass(5);
-    rig.store.set_standing(Standing::Unproven);
+    assert!(!rig.store.are_drives_in_the_way());
     rig.disk.set_capacity(rig.disk.used_bytes(|_| true) * 5 / 4);
     rig.pass(5);
-    assert!(rig.on_drives() > 0);
-    rig.store.set_standing(Standing::Rebuilding);
-    rig.pass(5);
+    assert!(rig.on_drives() > 0 && rig.store.are_drives_in_the_way());
+    rig.pass_without_doubt(5);
     assert_eq!(rig.on_drives(), 0);
+}
+
+/// The later store has gone on writing in the segment that the old one knows.
+#[test]
+fn a_store_frees_only_its_own_part_of_a_segment_without_a_warrant() {
+    let mut rig = Rig::filled(1);
+    let (old, used) = (rig.disk.snapshot(), rig.on_drives());
+    write_file(&mut rig.store, OTHER, 0..STRIPES);
+    rig.pass(60);
+    rig.disk.restore(&old);
+    rig.restart();
+    rig.store.set_sound(true);
+    sync(&mut rig.store, FILE, delete(2));
+    rig.pass(60);
+    assert_eq!(rig.on_drives(), used);
+    rig.pass_without_doubt(5);
+    assert_eq!(rig.on_drives(), 0);
+}
+
+#[test]
+fn a_store_that_is_behind_its_drive_frees_nothing_there_whatever_it_is_told() {
+    let mut rig = Rig::filled(1);
+    rig.advance();
+    let old = rig.disk.snapshot();
+    write_file(&mut rig.store, OTHER, 0..STRIPES);
+    rig.pass(60);
+    rig.advance();
+    let (used, latest) = (rig.on_drives(), rig.store.superblock().history.latest());
+    rig.disk.restore(&old);
+    rig.restart();
+    rig.store.set_sound(true);
+    sync(&mut rig.store, FILE, delete(2));
+    rig.pass_without_doubt(60);
+    assert_eq!((rig.on_drives(), rig.store.noted_on_drives().next()), (used, latest));
+}
+
+#[test]
+fn a_drive_that_has_just_been_copied_is_synced_before_it_counts() {
+    for is_running in [false, true] {
+        let mut rig = Rig::filled(1);
+        rig.bays[0].copy_in(rig.bays[0].copy());
+        if is_running {
+            rig.pass(2)
+        } else {
+            rig.restart()
+        }
+        rig.bays[0].power_cut();
+        rig.restart();
+        rig.assert_whole();
+    }
+}
+
+#[test]
+fn a_drive_is_not_drained_while_it_has_pieces_that_no_checkpoint_has_saved() {
+    let mut rig = Rig::new(2);
+    write_file(&mut rig.store, FILE, 0..STRIPES);
+    while rig.on_drives() == 0 {
+        rig.pass(1);
+    }
+    rig.bays[0].set_draining(true);
+    assert!(rig.store.drives()[0].held_bytes > 0);
+    let seconds = (0..60).take_while(|_| !(rig.pass(1), rig.store.drives()[0].is_drained).1).count();
+    assert!(seconds < 15, "{seconds}");
+    rig.bays[0].swap(None);
+    rig.pass(60);
+    rig.assert_whole();
+}
+
+#[test]
+fn a_drive_is_not_drained_while_a_kept_copy_or_a_lost_store_may_need_it() {
+    for is_lost in [false, true] {
+        let mut rig = Rig::filled(2);
+        if is_lost {
+            rig.disk.restore(&Default::default());
+            rig.restart();
+            rig.store.set_sound(true);
+        } else {
+            rig.store.keep_copy(1);
+        }
+        rig.bays[0].set_draining(true);
+        rig.pass(60);
+        let drive = rig.store.drives().remove(0);
+        assert_eq!((drive.held_bytes, drive.is_drained), (0, false));
+        rig.pass_without_doubt(5);
+        assert_eq!(rig.store.drives()[0].is_drained, is_lost);
+    }
+}
+
+#[test]
+fn an_empty_drive_that_was_there_before_a_restart_does_not_end_the_wait_for_another() {
+    let mut rig = Rig::filled(1);
+    rig.disk.add_bay().swap(Some(MemoryDrive::new(IDENTITY, 9)));
+    rig.advance();
+    rig.bays[0].swap(None);
+    rig.restart();
+    assert_eq!(rig.rebuild(), 0);
+}
+
+#[test]
+fn a_store_that_has_lost_data_also_verifies_a_drive_that_was_away_meanwhile() {
+    let mut rig = Rig::filled(1);
+    let drive = rig.bays[0].swap(None);
+    rig.restart();
+    rig.store.distrust_fragments();
+    rig.rebuild();
+    rig.bays[0].swap(drive);
+    rig.bays[0].set_fault(Some(DriveFault::FailsReads));
+    assert_eq!(rig.store.poll_damaged(), None);
+    rig.rebuild();
+    assert!(rig.store.poll_damaged().is_some() && !rig.store.is_unverified());
 }
 
 #[test]
@@ -411,7 +535,7 @@ fn a_kept_copy_keeps_what_it_has_on_the_drives() {
     rig.store.keep_copy(1);
     rig.pass(5);
     sync(&mut rig.store, FILE, delete(2));
-    rig.pass(60);
+    rig.pass_without_doubt(60);
     let (later, kept) = (rig.disk.snapshot(), rig.disk.kept_copy().unwrap());
     rig.disk.restore(&kept);
     rig.restart();
@@ -419,8 +543,8 @@ fn a_kept_copy_keeps_what_it_has_on_the_drives() {
 
     rig.disk.restore(&later);
     rig.restart();
-    rig.store.set_standing(Standing::Intact);
-    rig.pass(5);
+    rig.store.set_sound(true);
+    rig.pass_without_doubt(5);
     assert_eq!(rig.on_drives(), 0);
 }
 
@@ -519,7 +643,7 @@ fn a_data_folder_becomes_a_drive_that_can_be_freed_and_drained_while_no_vote_res
     assert_eq!((store.superblock().loss, store.replica(OTHER).unwrap().prepared.len()), (None, 1));
     drop(store);
     let mut store = open(Some(&rack));
-    store.set_standing(Standing::Intact);
+    store.set_sound(true);
     let oldest = std::fs::read_dir(&old).unwrap().next().unwrap().unwrap().path().join("extents-00000000");
     let before = oldest.metadata().unwrap().blocks();
     sync(&mut store, OTHER, delete(2));

@@ -13,7 +13,7 @@ use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::{InodeId, Instant};
-use sixfold_store::{Done, FolderDisk, Job, Options, Position, Standing, Store, StoreError, WalRecord};
+use sixfold_store::{Done, FolderDisk, Job, Options, Position, Store, StoreError, WalRecord};
 
 use crate::model::{Model, Stripes, by_stripe, stripes_of};
 use crate::support::{IDENTITY, inventory, is_extent_store, rest, run_jobs};
@@ -159,7 +159,7 @@ impl History {
 
 impl Run {
     fn new(seed: u64, mut store: Store) -> Self {
-        store.set_standing(Standing::Intact);
+        store.set_sound(true);
         let inodes = (2..2 + INODES).map(|number| InodeId(number << 12));
         let histories = inodes.map(|inode| (inode, History::of(Model::new(inode)))).collect();
         let (now, jobs, done, reads) = Default::default();
@@ -178,6 +178,7 @@ impl Run {
                 14 => {
                     self.now = self.now + Duration::from_millis(self.rng.u64(..400));
                     self.store.tick(self.now);
+                    free_leftovers(&mut self.store);
                 }
                 15 => self.begin_read(inode),
                 16 => self.finish_a_read(),

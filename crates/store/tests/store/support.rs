@@ -8,8 +8,11 @@ use bytes::Bytes;
 use sixfold_protocol::entry::{Change, FragmentRange, LogEntry, Redundancy};
 use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::item::Key;
+use sixfold_protocol::message::Participation;
 use sixfold_protocol::metadata::{Life, Metadata};
-use sixfold_protocol::{FRAGMENT, InodeId, Instant, ServerId, TermId, Version, VolumeId};
+use sixfold_protocol::query::Health;
+use sixfold_protocol::warrant::Warrant;
+use sixfold_protocol::{FRAGMENT, InodeId, Instant, ServerId, SetId, TermId, Version, VolumeId};
 use sixfold_store::{Disk, FileName, Format, Identity, Options, Store, StoreError, WalRecord};
 
 pub(crate) const IDENTITY: Identity = Identity { volume: VolumeId(7), server: ServerId(3) };
@@ -22,6 +25,14 @@ pub(crate) fn is_extent_store(file: FileName) -> bool {
 
 pub(crate) fn open_with(disk: impl Disk, options: Options) -> Store {
     Store::open_or_format(disk, IDENTITY, options, Format::New).unwrap()
+}
+
+/// Does what a server does for its store's drives while nothing is in doubt.
+pub(crate) fn free_leftovers(store: &mut Store) {
+    let whole = Health { participation: Participation::Voting, finished_pass: 1, ..Health::default() };
+    if store.wants_warrant() {
+        store.free_leftovers(Warrant::judge([(SetId(0), vec![whole; 4])]).unwrap());
+    }
 }
 
 pub(crate) fn inventory(store: &mut Store, scope: Scope) -> Result<Page, StoreError> {

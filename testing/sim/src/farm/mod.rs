@@ -12,6 +12,7 @@ mod disputes;
 mod errands;
 mod everyday;
 mod failover;
+mod freeing;
 mod hand_overs;
 mod hard_waits;
 mod holes;

@@ -97,6 +97,25 @@ fn a_drained_drive_can_be_removed() {
 }
 
 #[test]
+fn a_server_whose_files_lie_on_drives_does_not_start_without_them() {
+    let cluster = Cluster::up("--sets 1 --mounts 1 --drives 1");
+    write_and_move(&cluster, 1);
+    cluster.dev("down").succeeded();
+    let paths = [&cluster.dir.join("volume.toml"), &cluster.data(0)].map(PathBuf::as_path);
+    sixfold("server --id 0 --volume {} --data {}", &paths).failed_with(&["it needs --drives"]);
+}
+
+#[test]
+fn the_bare_mount_point_of_a_drive_is_refused() {
+    let Some(disk) = LoopDisk::ext4(&[]) else { return };
+    let (cluster, bare) = (Cluster::up("--sets 1 --mounts 0"), disk.top().join("bare"));
+    fs::create_dir(&bare).unwrap();
+    sixfold("drive add --data {} {}", &[&cluster.data(0), &bare]).failed_with(&["nothing is mounted on"]);
+    fs::remove_dir(bare).unwrap();
+    sixfold("drive add --data {} {}", &[&cluster.data(0), &disk.top()]).succeeded();
+}
+
+#[test]
 fn a_drive_that_loses_its_power_keeps_all_that_has_left_the_flash() {
     let Some(disk) = LoopDisk::ext4(&[]) else { return };
     let cluster = Cluster::planned();

@@ -240,6 +240,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [A server is the process that its peers reach](decisions/second-claimants.md)
 - [In doubt, a set stops and keeps everything](decisions/stopping-in-doubt.md)
 - [Empty and old data folders on several servers](decisions/wrong-folders.md)
+- [One warrant grants the right to destroy](decisions/warrants.md)
 
 **Experiments**
 

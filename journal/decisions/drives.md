@@ -23,8 +23,8 @@ Every write lands on flash, as before, and [a mover](../../docs/design/store.md#
 | Add and drain by a message to the server | It would need a role and a wire form. Both are a folder or a file on the drive, which only that machine's administrator can make |
 | `heal` ends the wait for a missing drive | `status` asks for the same pass, so looking would have begun a rebuild. Adding a drive ends it instead |
 
-**Freeing is the dangerous part.** To a store that is empty or old, the right store's segments look like leftovers of a crash. So nothing is freed on a drive until the peers have shown the store intact, and nothing while a kept or damaged store lies beside it.
-The one exception is a rebuild that has no room otherwise.
+**Freeing is the dangerous part.** To a store that is empty or old, the right store's segments look like leftovers of a crash. The first rule was to free nothing until the peers had shown the store intact, but for a rebuild with no other room.
+That was both too lax and too strict, and [warrants](warrants.md) have replaced it.
 
 **A hang is judged by the longest running call,** and not by the time since the last answer. A drive that hangs still answers from the kernel's caches, and a drive that is only busy must still be read.
 

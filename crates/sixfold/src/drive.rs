@@ -103,7 +103,7 @@ fn check_is_mounted(bay: &Path, data: &Path) -> Result<()> {
         let mut neighbours = fs::read_dir(bay.join(".."))?.flatten();
         let is_trial = device == data.metadata()?.dev() && !neighbours.any(|it| is_mounted(&it.path()));
         ensure!(is_trial, "nothing is mounted on {}; mount the drive there first", bay.display());
-        tracing::warn!("nothing is mounted on {}, so it shares the data folder's disk", bay.display());
+        say(format_args!("Nothing is mounted on {}, so it shares the data folder's disk.", bay.display()));
     }
     Ok(())
 }

@@ -215,7 +215,11 @@ impl Set {
         let exhausted = self.servers_that(|health| health.space.exhausted);
         let hoarding = self.servers_that(|it| it.is_full() && it.quarantined > 0);
         Some(if let Some(crowded) = crowded {
-            format!("make room by moving {crowded} to another disk, or by removing what you can do without.")
+            let has_drives = !self.servers_that(|it| it.is_full() && !it.drives.is_empty()).is_empty();
+            let first = if has_drives { " Copy the drives first, or its large files are lost." } else { "" };
+            format!(
+                "make room by moving {crowded} to another disk, or by removing what you can do without.{first}"
+            )
         } else if !exhausted.is_empty() && hoarding.is_empty() {
             format!(
                 "remove whatever else fills the disk of {}, where not even a deletion fits.",

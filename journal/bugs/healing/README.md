@@ -20,10 +20,12 @@
 - [A repair that writes needed waited for a full disk](repair-waits-for-a-full-source.md)
 - [A repair that writes needed waited 10 s for a hung disk](repair-waits-for-a-hung-source.md)
 - [A restarted server was still passed over when it was back](restarted-server-stays-a-laggard.md)
+- [A server that returned to full drives never healed](returning-server-never-frees-its-drives.md)
 - [One ruined inode keeps a rebuild from ever ending](ruined-inode-stops-a-rebuild.md)
 - [Garbage collection beside ruined inodes](ruined-inodes.md)
 - [Entries that never settle made a rebuild take hours](ruins-wait-in-turn.md)
 - [A salvage copied no kept versions](salvage-drops-kept-versions.md)
+- [A snapshot stalled two rebuilds for good](snapshot-stalls-two-rebuilds.md)
 - [A sound inode is called ruined, and a rebuild ends without it](sound-inode-called-ruined.md)
 - [A tombstone that is older than its file deletes it](tombstone-before-birth.md)
 - [Two new disks and a recovery waited for each other](two-lost-disks-wait-for-each-other.md)

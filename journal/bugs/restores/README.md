@@ -33,11 +33,14 @@
 - [A mend without room let files be deleted](mend-without-room.md)
 - [A mount refused a set whose disks had gone back in turn](mount-refuses-a-sound-set.md)
 - [A sound set put its new inodes on one that was unsure](new-inodes-on-an-unsure-set.md)
+- [Wrong folders on set 0 erased a sound set's snapshots](old-catalog-erases-snapshots.md)
 - [One old disk brings a removed directory back](old-disk-revives-an-inode.md)
 - [Four old disks, one at a time, bring deleted inodes back](old-disks-in-turn.md)
+- [Old data folders wiped their drives](old-flash-erases-drives.md)
 - [The quarantine still erased last copies](quarantine-erased-again.md)
 - [The quarantine erased last copies unasked](quarantine-erased.md)
 - [A read-only mount took a restart for a revert](readers-receipts.md)
+- [A rebuild erased the last fragments of files that were beyond repair](rebuild-erases-the-last-fragments.md)
 - [`fsck --repair` kept the wrong one of a directory's two names](repair-keeps-the-wrong-name.md)
 - [A file that had lost one of its names could never be deleted](repair-leaves-a-count-too-high.md)
 - [A store that had been repaired was later called diverged](repaired-store-called-diverged.md)

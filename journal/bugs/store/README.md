@@ -5,6 +5,7 @@
 
 - [Deleted rows slowed every scan, and kept their room](deleted-rows.md)
 - [Deleting a fragmented file took memory without limit](deleting-takes-memory.md)
+- [A drive was called drained while it had the last copy](drained-drive-has-the-last-copy.md)
 - [Failed syncs at a start, and then a power cut, emptied a sound store](false-rollback.md)
 - [An idle store began its scrub again at each start](idle-scrub-forgets-its-place.md)
 - [Each lock and unlock left a deleted key](lock-keys.md)
@@ -12,8 +13,10 @@
 - [An emptied WAL went unnoticed](lost-wal.md)
 - [An old image of a drive passed for the drive](old-image-between-looks.md)
 - [A power cut after a copy lost a whole set](power-cut-after-a-copy.md)
+- [A power cut lost drives that had just been restored](power-cut-loses-restored-drives.md)
 - [After a restart, a snapshot had a newer write's fragments](replay-forgets-a-large-write.md)
 - [Rot in a quarantined copy stops all repair of fragments](rot-in-quarantine.md)
+- [A server started without its drives](server-starts-without-its-drives.md)
 - [A server stopped answering while its index committed](server-waits-for-its-index.md)
 - [A server with a slow disk grew without bound](slow-disk-memory.md)
 - [Writing a sparse file twice stopped the whole set](sparse-file-written-twice.md)

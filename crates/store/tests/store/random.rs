@@ -16,7 +16,7 @@ use sixfold_protocol::{InodeId, Instant};
 use sixfold_store::{Done, FolderDisk, Job, Options, Position, Store, StoreError, WalRecord};
 
 use crate::model::{Model, Stripes, by_stripe, stripes_of};
-use crate::support::{IDENTITY, inventory, is_extent_store, rest, run_jobs};
+use crate::support::{IDENTITY, free_leftovers, inventory, is_extent_store, rest, run_jobs};
 
 const INODES: u64 = 8;
 
@@ -297,6 +297,8 @@ impl Run {
         self.histories.keys().for_each(|&inode| self.store.log(inode, WalRecord::Erase).unwrap());
         run_jobs(&mut self.store);
         rest(&mut self.store, &mut self.now);
+        free_leftovers(&mut self.store);
+        run_jobs(&mut self.store);
         assert!(self.store.digests().iter().all(|&digest| digest == 0));
     }
 }

@@ -6,10 +6,12 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use sixfold_disk::LoopDisk;
+use sixfold_protocol::{ServerId, VolumeId};
+use sixfold_store::{FolderBay, Identity};
 
 use super::load::{BUSY, Load};
 use super::{cluster_for_load, revive};
-use crate::support::{BASE_PORT, Cluster, Node, Ran, eventually, noise, sixfold};
+use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
 
 const FILE_BYTES: usize = 96 << 20;
 
@@ -101,8 +103,8 @@ fn a_server_whose_files_lie_on_drives_does_not_start_without_them() {
     let cluster = Cluster::up("--sets 1 --mounts 1 --drives 1");
     write_and_move(&cluster, 1);
     cluster.dev("down").succeeded();
-    let paths = [&cluster.dir.join("volume.toml"), &cluster.data(0)].map(PathBuf::as_path);
-    sixfold("server --id 0 --volume {} --data {}", &paths).failed_with(&["it needs --drives"]);
+    sixfold("server --id 0 --volume {} --data {}", &[&cluster.volume_file(), &cluster.data(0)])
+        .failed_with(&["it needs --drives"]);
 }
 
 #[test]
@@ -113,6 +115,22 @@ fn the_bare_mount_point_of_a_drive_is_refused() {
     sixfold("drive add --data {} {}", &[&cluster.data(0), &bare]).failed_with(&["nothing is mounted on"]);
     fs::remove_dir(bare).unwrap();
     sixfold("drive add --data {} {}", &[&cluster.data(0), &disk.top()]).succeeded();
+}
+
+#[test]
+fn root_drains_a_drive_that_belongs_to_the_servers_user() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can give a folder away");
+    }
+    let top = tempfile::tempdir().unwrap();
+    let (program, old) = (top.path().join("sixfold"), top.path().join("old"));
+    Ran::new(Command::new("cp").arg(PROGRAM).arg(&program)).succeeded();
+    fs::create_dir(&old).unwrap();
+    FolderBay::format(&old, Identity { volume: VolumeId(1), server: ServerId(0) }, None).unwrap();
+    Ran::new(Command::new("chown").args(["-R", "4242:4242"]).arg(&old)).succeeded();
+    Ran::new(Command::new("chmod").arg("755").arg(top.path()).arg(&program)).succeeded();
+    Ran::new(Command::new(program).args(["drive", "drain"]).arg(&old)).succeeded();
+    assert!(fs::read_dir(old).unwrap().all(|drive| drive.unwrap().path().join("draining").exists()));
 }
 
 #[test]

@@ -155,6 +155,14 @@ async fn delete_stranded(client: Client) -> Result<()> {
     Ok(())
 }
 
+pub(crate) fn describe_stranded(count: usize) -> String {
+    format!(
+        "{count} snapshots are stranded, since set 0 has gone back to before them. The servers delete no snapshot until it \
+         has its right folders back, or you run {}",
+        command("snapshot delete --stranded")
+    )
+}
+
 async fn schedule(client: Client, interval: Duration) -> Result<()> {
     let catalog = snapshots::set_interval(&client, interval).await?;
     // The servers of a volume that has never had a snapshot do not look at the catalog.
@@ -214,7 +222,7 @@ fn names_in(path: &Path) -> Result<Vec<Name>> {
 
 async fn diff(client: Client, [old, new]: [String; 2], path: PathBuf, json: bool) -> Result<()> {
     let (eras, reader) = ([find(&client, &old).await?, find(&client, &new).await?], Reader::new(&client));
-    let above = names_in(&path)?;
+    let (above, _readings) = (names_in(&path)?, eras.map(|era| reader.hold(era)));
     let tops = [reader.walk(eras[0], &above).await?, reader.walk(eras[1], &above).await?];
     ensure!(
         tops.into_iter().flatten().any(InodeId::is_directory),
@@ -306,13 +314,7 @@ impl fmt::Display for Listing {
             }
         }
         if self.stranded > 0 {
-            writeln!(
-                f,
-                "Set 0 has gone back in time, and the other sets still keep {} later snapshots. No snapshot is thinned out \
-                 until set 0 has its right folders back, or you run {}.",
-                self.stranded,
-                command("snapshot delete --stranded")
-            )?;
+            writeln!(f, "{}.", describe_stranded(self.stranded))?;
         }
         self.schedule_minutes.fmt(f)
     }

@@ -11,7 +11,7 @@ use sixfold_protocol::id::Era;
 use sixfold_protocol::snapshot::{Eras, SNAPSHOTS_MAX};
 use sixfold_protocol::validate::{Checked, Sender, ensure};
 use sixfold_protocol::warrant::Warrant;
-use sixfold_protocol::{InodeId, WallTime, wire};
+use sixfold_protocol::{InodeId, SetId, WallTime, wire};
 
 use super::{Operation, Step, View};
 use crate::item::Family;
@@ -19,6 +19,11 @@ use crate::{Conflict, Error};
 
 /// The most bytes in a snapshot's name.
 pub const SNAPSHOT_NAME_BYTES_MAX: usize = 64;
+
+/// The catalog remembers so many of the snapshots that have gone for room.
+const GONE_FOR_ROOM_MAX: usize = 64;
+/// It remembers so many unfinished restores of each snapshot.
+const RESTORES_MAX: usize = 16;
 
 /// A snapshot of the volume.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -41,6 +46,14 @@ impl Snapshot {
     }
 }
 
+/// A scheduled snapshot that was deleted to keep a set writable.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct GoneForRoom {
+    pub snapshot: Snapshot,
+    pub set: SetId,
+    pub deleted_at: WallTime,
+}
+
 /// All the snapshots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Catalog {
@@ -50,6 +63,10 @@ pub struct Catalog {
     pub snapshots: Vec<Snapshot>,
     /// The time between scheduled snapshots, if an administrator has chosen one. Zero turns them off.
     pub interval: Option<Duration>,
+    /// The trees whose restores from scheduled snapshots have begun, and have not been completed.
+    pub restores: BTreeSet<(Era, InodeId)>,
+    /// The latest is last.
+    pub gone_for_room: Vec<GoneForRoom>,
     /// The snapshots that it lost when set 0 went back in time, and that other sets still keep.
     pub stranded: BTreeSet<Era>,
 }
@@ -58,6 +75,15 @@ impl Catalog {
     /// The snapshot with this name.
     pub fn find(&self, name: &[u8]) -> Option<&Snapshot> {
         self.snapshots.iter().find(|snapshot| snapshot.name.as_bytes() == name)
+    }
+
+    /// Whether the servers may delete a snapshot of their own accord, unless somebody is reading it.
+    pub fn may_expire(&self, snapshot: &Snapshot) -> bool {
+        snapshot.is_scheduled && self.count_restores(snapshot.era) == 0
+    }
+
+    fn count_restores(&self, era: Era) -> usize {
+        self.restores.range((era, InodeId(0))..(era.next(), InodeId(0))).count()
     }
 
     /// What the servers need to know of it.
@@ -115,7 +141,19 @@ pub enum EditCatalog {
     Abandon(Era, Eras),
     /// Takes in what is known of eras that the catalog has yet to decide, as the two above do first.
     Adopt(Eras),
+    /// An administrator's word.
     Delete(Vec<Era>),
+    /// Deletes those that [may expire](Catalog::may_expire), because they are old or because a set needs their room.
+    Expire {
+        eras: Vec<Era>,
+        for_room_of: Option<SetId>,
+    },
+    /// Keeps a snapshot from expiring, from the beginning of a restore until one of the same tree is complete.
+    NoteRestore {
+        era: Era,
+        top: InodeId,
+        is_complete: bool,
+    },
     Schedule(Duration),
 }
 
@@ -140,7 +178,12 @@ impl Operation for EditCatalog {
             Self::Publish(Snapshot { era: _, name, taken_at: _, is_scheduled: _ }, _) => {
                 ensure(Snapshot::is_name(name), "that is no name for a snapshot")
             }
-            Self::Abandon(_, _) | Self::Adopt(_) | Self::Delete(_) | Self::Schedule(_) => Ok(()),
+            Self::Abandon(_, _)
+            | Self::Adopt(_)
+            | Self::Delete(_)
+            | Self::Expire { .. }
+            | Self::NoteRestore { .. }
+            | Self::Schedule(_) => Ok(()),
         }
     }
 
@@ -168,7 +211,26 @@ impl Operation for EditCatalog {
                 new.snapshots.retain(|snapshot| !eras.contains(&snapshot.era));
                 new.stranded.retain(|era| !eras.contains(era));
             }
+            Self::Expire { eras, for_room_of } => {
+                for snapshot in
+                    new.snapshots.extract_if(.., |it| eras.contains(&it.era) && old.may_expire(it))
+                {
+                    new.gone_for_room.extend(for_room_of.map(|set| GoneForRoom {
+                        snapshot,
+                        set,
+                        deleted_at: inode.wall(),
+                    }));
+                }
+                new.gone_for_room.drain(..new.gone_for_room.len().saturating_sub(GONE_FOR_ROOM_MAX));
+            }
+            &Self::NoteRestore { era, top, is_complete: true } => _ = new.restores.remove(&(era, top)),
+            // With more than can be told apart, no restore will end the stay.
+            &Self::NoteRestore { era, .. } if old.count_restores(era) >= RESTORES_MAX => {
+                _ = new.restores.insert((era, InodeId::VOLUME))
+            }
+            &Self::NoteRestore { era, top, .. } => _ = new.restores.insert((era, top)),
         }
+        new.restores.retain(|(era, _)| new.snapshots.iter().any(|it| it.era == *era && it.is_scheduled));
         let encoded = Bytes::from(wire::encode(&new));
         if new != old {
             inode.store_item(Family::Catalog.key(&[]), Some(encoded.clone()));

@@ -22,7 +22,9 @@ pub async fn warrant(client: &Client) -> Result<Warrant, Doubt> {
         return Err(Doubt::Stranded);
     }
     let of_set = async |set: SetId| {
-        let answers = ask_until(client, set.servers(), Query::Health, SET_SIZE).await;
+        let down = client.down(set);
+        let answers =
+            ask_until(client, set.servers().filter(|it| !down.contains(it)), Query::Health, SET_SIZE).await;
         (set, answers.into_iter().filter_map(|(_, answer)| answer.into_health()).collect())
     };
     Warrant::judge(join_all(Vec::from_iter(sets(client).map(of_set))).await)

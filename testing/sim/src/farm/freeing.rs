@@ -333,6 +333,25 @@ fn two_new_disks_are_rebuilt_although_a_third_server_has_missed_a_snapshot() {
     });
 }
 
+#[test]
+fn the_schedule_deletes_no_snapshot_while_a_file_is_beyond_repair() {
+    let mut studio = Studio::new(0, 1, 0);
+    studio.farm.world.stop(5, Stop::PowerCut);
+    studio.write(1);
+    studio.swap(&empty(0..2));
+    studio.farm.world.start(5);
+    studio.farm.pass(2 * SETTLING);
+    studio.take("first");
+    studio.as_admin(async |client| snapshots::set_interval(&client, 10 * SECOND).await).unwrap();
+    let count_after = |studio: &mut Studio, time| {
+        studio.farm.pass(time);
+        studio.as_admin(async |client| snapshots::catalog(&client).await).unwrap().snapshots.len()
+    };
+    assert!(count_after(&mut studio, 260 * SECOND) > 22);
+    studio.remove(1);
+    assert!(count_after(&mut studio, SETTLING) < 22);
+}
+
 /// Set 0 has no drives that could show its folders to be old, so it is mended, and serves.
 #[test]
 fn an_old_catalog_deletes_no_snapshot_on_a_sound_set() {

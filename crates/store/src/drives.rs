@@ -340,10 +340,6 @@ impl Drives {
         self.drives.values().map(|drive| drive.held_bytes).sum()
     }
 
-    pub(crate) fn has_dead(&self) -> bool {
-        self.drives.values().any(|drive| !drive.dead.is_empty())
-    }
-
     /// Whether flash may get room from the mover.
     pub(crate) fn may_free_flash(&self) -> bool {
         self.has_unsaved() || self.has_room() && self.mover.has_work()

@@ -84,6 +84,10 @@ impl Drives {
         self.may_free_dead(flash) && self.drives.values().all(|drive| drive.freeing.leftovers.is_empty())
     }
 
+    pub(crate) fn has_dead(&self) -> bool {
+        self.drives.values().any(|drive| !drive.freeing.dead.is_empty() || drive.freeing.is_warranted)
+    }
+
     /// Whether a warrant would free anything more.
     pub(crate) fn wants_warrant(&self, flash: Flash) -> bool {
         let waits = |Drive { freeing, files, is_failing, .. }: &Drive| {

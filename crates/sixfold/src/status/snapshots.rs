@@ -7,6 +7,7 @@ use sixfold_fs::snapshots::{self, Catalog, format_time};
 use sixfold_protocol::{SetId, WallTime};
 
 use crate::advice::command;
+use crate::snapshot::describe_stranded;
 use crate::survey::Survey;
 
 /// A snapshot that has gone for room is named for this long, by when thinning would have deleted it.
@@ -19,6 +20,8 @@ pub(super) struct Snapshots {
     deleted_for_room: Vec<Deleted>,
     /// Scheduled ones that stay, because a restore from them is not complete.
     being_restored: Vec<String>,
+    /// How many the catalog lost when set 0 went back in time.
+    stranded: usize,
 }
 
 #[derive(Serialize)]
@@ -55,6 +58,7 @@ impl Snapshots {
                 .filter(|it| !catalog.may_expire(it))
                 .map(|it| it.name.clone())
                 .collect(),
+            stranded: catalog.stranded.len(),
         }
     }
 }
@@ -75,6 +79,9 @@ impl fmt::Display for Snapshots {
             if let earlier @ 1.. = self.deleted_for_room.len() - 1 {
                 write!(f, ". So were {earlier} before it, which {} names", command("status --json"))?;
             }
+        }
+        if self.stranded > 0 {
+            write!(f, "\n  {}", describe_stranded(self.stranded))?;
         }
         self.being_restored.iter().try_for_each(|name| {
             write!(f, "\n  snapshot {name} stays until the restore from it is complete, or you delete it")

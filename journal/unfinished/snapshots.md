@@ -13,9 +13,6 @@ All are built. Their decisions say what each leaves: [the cut](../decisions/snap
 
 ## The needless mend
 
-About one in 1,200 seeds of `sixfold-sim --runs snapshots` fails with "a set that has not gone back was mended". We traced seeds 1258 and 1848 of a4ad545f, and snapshots play no part.
-In both, the debt that the set lacks is one that [`call_for_mend`](../../crates/fs/src/transaction/abandoned.rs) makes up on purpose. An intent has outlasted the place of its decider's record, as after a long partition, so nobody can tell an abort from a commit that a restore has undone.
-
-So the design and the checker disagree, and the design errs on the safe side. No answer was wrong. By the code, mounts can get `EIO` during that mend if the debt comes with the first audit on a new connection. A cure needs a decider that remembers more records.
+It is [fixed](../bugs/restores/needless-mend.md).
 
 Seed 2049 of the same build had a `mkdir` stall for over 20 s, and was not traced.

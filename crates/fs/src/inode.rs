@@ -10,7 +10,7 @@ use serde::Deserialize;
 use sixfold_protocol::id::ProjectId;
 use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata, Tag};
 use sixfold_protocol::wire::{self, Malformed};
-use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, STRIPE, ServerId, WallTime};
+use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, STRIPE, ServerId, Ticket, WallTime};
 
 use crate::access_list::Lists;
 pub use crate::numbers::{Count, Numbering};
@@ -323,6 +323,8 @@ pub struct Intent {
     pub mtime: Option<WallTime>,
     /// How much longer than usual its client asks to be waited for, because its earlier attempts were too slow.
     pub patience_ms: u16,
+    /// What its set's ticket clock showed when the inode voted. Nobody waits for one that is long overdue.
+    pub laid_at: Option<Ticket>,
     /// The run of the server whose home makes the attempt, if no mount does. Nobody waits for one that is lost.
     pub host: Option<(ServerId, BootId)>,
 }

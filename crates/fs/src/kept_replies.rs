@@ -8,13 +8,13 @@
 //! and prunes all the same.
 
 use futures::StreamExt;
-use futures::future::ready;
 use futures::stream::FuturesUnordered;
 use sixfold_log::Leader;
 use sixfold_protocol::ledger::OWN_RECEIPTS_MAX;
 use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::timing::{OUTAGE_GRACE, RECHECK_AFTER};
 use sixfold_protocol::validate::Sender;
-use sixfold_protocol::{ClientId, InodeId, LogError, OpId, SetId, WRITE_QUORUM};
+use sixfold_protocol::{ClientId, InodeId, LogError, OpId, SET_SIZE, SetId, WRITE_QUORUM, is_planted};
 
 use crate::identity::Identity;
 use crate::inode::Life;
@@ -73,14 +73,23 @@ impl Client {
         let Some(receipts) = self.receipts_of(write).filter(|it| it.len() <= OWN_RECEIPTS_MAX) else {
             return false;
         };
-        let ask = |server| self.ask(server, Query::Arrears(receipts.clone()));
-        let answers = FuturesUnordered::from_iter(set.servers().map(ask));
-        let lacks = |answer: &_| {
-            ready(
-                matches!(answer, Ok(Answer::Arrears(it)) if receipts.iter().all(|own| it.lacked.contains(own))),
-            )
+        let (receipts, until) = (&receipts, self.now() + OUTAGE_GRACE);
+        // A broken connection may have taken the question with it.
+        let lacks_all = async |server| loop {
+            match self.ask(server, Query::Arrears(receipts.clone())).await {
+                Ok(Answer::Arrears(it)) => return receipts.iter().all(|own| it.lacked.contains(own)),
+                Err(_) if self.now() < until && !is_planted!("ask-once-for-a-receipt") => {
+                    self.sleep(RECHECK_AFTER).await
+                }
+                _ => return false,
+            }
         };
-        answers.filter(lacks).take(WRITE_QUORUM).count().await == WRITE_QUORUM
+        let mut answers = FuturesUnordered::from_iter(set.servers().map(lacks_all));
+        let (mut lacking, mut others) = (0, 0);
+        while lacking < WRITE_QUORUM && others <= SET_SIZE - WRITE_QUORUM {
+            *if answers.next().await == Some(true) { &mut lacking } else { &mut others } += 1;
+        }
+        lacking == WRITE_QUORUM
     }
 }
 

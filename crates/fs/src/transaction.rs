@@ -14,6 +14,7 @@ mod hints;
 mod lines;
 mod outage;
 mod pause;
+mod receipts;
 mod vote_slots;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +24,7 @@ use futures::future::try_join_all;
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 use sixfold_protocol::timing::{EXTRA_PATIENCE_MAX, INTENT_PATIENCE};
-use sixfold_protocol::{InodeId, Instant, OpId, SetId, unless_planted};
+use sixfold_protocol::{InodeId, Instant, OpId, unless_planted};
 
 pub(crate) use self::abandoned::get_past;
 pub use self::abandoned::{conclude, resolve_abandoned_if};
@@ -54,8 +55,6 @@ const TIE_BREAK_BITS: u32 = 18;
 /// A name, with its directory.
 pub(crate) type Place = (InodeId, Name);
 
-type FarRecord = (OpId, Vec<SetId>);
-
 /// What a client keeps from one transaction to the next.
 #[derive(Default)]
 pub(crate) struct Coordinator {
@@ -64,8 +63,6 @@ pub(crate) struct Coordinator {
     lines: Lines,
     /// The directories in which this client leaves every change to the home, and when it last did. The oldest come first.
     left_to_homes: Mutex<LinkedHashMap<InodeId, Instant>>,
-    /// By directory and vote slot, the transaction whose record is there, and the other sets that it names. The oldest come first.
-    far_records: Mutex<LinkedHashMap<(InodeId, u32), FarRecord>>,
     /// The attempts that are still collecting votes.
     under_way: Mutex<BTreeSet<OpId>>,
     last_refusal: LastRefusal,

@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_protocol::admission::Dependencies;
@@ -17,10 +18,10 @@ use sixfold_protocol::message::Want;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::project::Measure;
 use sixfold_protocol::runs::stripes_of;
-use sixfold_protocol::timing::Timeout;
+use sixfold_protocol::timing::{LATENCY_MAX, Timeout};
 use sixfold_protocol::{
-    BootId, ClientId, InodeId, Instant, LogError, OpId, SET_SIZE, STRIPE, ServerId, SetId, TermId, Version,
-    WallTime, wire,
+    BootId, ClientId, InodeId, Instant, LogError, OpId, SET_SIZE, STRIPE, ServerId, SetId, TermId, Ticket,
+    Version, WallTime, wire,
 };
 
 use crate::cache::{Cache, Overwritten};
@@ -173,6 +174,20 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// Whether a wait for a set, which began at `since`, has outlasted `timeout`.
     pub fn is_overdue(&self, timeout: Timeout, set: SetId, since: Instant) -> bool {
         self.sessions.is_overdue(timeout, set, since, self.now)
+    }
+
+    /// What the ticket clock of the object's set shows. Unlike any other, it is the same for every leader.
+    pub fn ticket(&self) -> Ticket {
+        self.sessions.ticket(self.id.set(), self.now)
+    }
+
+    /// Like [`is_overdue`](Self::is_overdue), for a wait that began at a [`ticket`](Self::ticket).
+    pub fn has_outlasted(&self, timeout: Timeout, set: SetId, since: Ticket) -> bool {
+        // The clock starts again if its whole set does.
+        let now = self.ticket();
+        let age = if since > now + LATENCY_MAX { now.0 } else { now.0.saturating_sub(since.0) };
+        let allowed = || self.sessions.allow(timeout, set, Instant(self.now.0.saturating_sub(age)));
+        Duration::from_nanos(age) >= timeout.least() && Duration::from_nanos(age) >= allowed()
     }
 
     /// Fails if the object's servers have no room for such growth.

@@ -43,6 +43,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::generation::Generation;
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::level::{Release, Stage};
@@ -50,7 +51,7 @@ use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::Request;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::relay::Signer;
-use sixfold_protocol::{BootId, Clock, Instant, ServerId, Ticket, VolumeId};
+use sixfold_protocol::{BootId, Clock, InodeId, Instant, ServerId, Ticket, VolumeId};
 use sixfold_store::{Store, StoreError};
 
 use crate::heal::Healer;
@@ -273,6 +274,11 @@ impl ReplicaServer {
     /// Its state, as `sixfold status` shows it.
     pub fn health(&self) -> Health {
         self.node.lock().health()
+    }
+
+    /// How far its copy of an inode has come, if that can be read.
+    pub fn replica_state(&self, inode: InodeId) -> Option<ReplicaState> {
+        node::Local::lock(&self.node).copy(inode).ok().map(|copy| copy.replica_state)
     }
 
     /// The last generation that its store has synced, if it is admitted.

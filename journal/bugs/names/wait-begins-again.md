@@ -9,7 +9,7 @@ But a leader notes since when it has seen an intent beside the inode's state, wh
 
 **Test.** `a_wait_for_an_abandoned_intent_does_not_begin_again_whenever_the_lock_has_moved`, whose lookup takes 1.55 s with the planted bug. Seed 946 had passed by then in any case, since its timing had moved.
 
-**What stays.** Whoever first meets such an intent after an outage still waits its whole second, unless garbage collection comes first. About one seed in 200 of `--runs crowds` fails so, by a few hundredths of a second or more: 693017 and 693220 just after e8cd2ecb, and 20001127 on a4ad545f.
+**What stayed,** until [intents got an age](old-intent-is-waited-for.md). Whoever first meets such an intent after an outage still waits its whole second, unless garbage collection comes first. About one seed in 200 of `--runs crowds` fails so, by a few hundredths of a second or more: 693017 and 693220 just after e8cd2ecb, and 20001127 on a4ad545f.
 In each a mount had just unlinked the name, and servers then kept restarting. We inferred the intent from the calls, and did not look at the stored state. It has no staged test, and so no entry among the known issues.
 An intent's time cannot show its age, since later changes of the directory move it. Its rank shows only the age of its call, which may have been retrying.
 

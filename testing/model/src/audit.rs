@@ -18,7 +18,7 @@ pub const OLD_NAME_IS_HIDDEN: Promise = "a new session is not shown a name that 
 pub struct Audit {
     /// How many audits begin.
     pub audits: u8,
-    /// A mount looks for the old name. Otherwise a resolve has no receipt, as if another client had made it.
+    /// A mount looks for the old name.
     pub has_mount: bool,
     /// A rule to weaken.
     pub flaw: Option<Flaw>,
@@ -31,8 +31,8 @@ pub enum Flaw {
     CountsWrites,
     /// The second set shows each debt once, and does not go by the asker's bookmark.
     ShowsDebtsOnce,
-    /// An intent whose decider has dropped its record is aborted without more ado.
-    TrustsMissingRecord,
+    /// A receipt vouches for a resolve although a new session has begun in between.
+    TrustsLaterSession,
     /// The third set heeds an audit that began before it asked.
     HeedsEarlierAudit,
     /// A mend leaves a file without a name as it is.
@@ -41,8 +41,8 @@ pub enum Flaw {
     OpensOnEarlierAudit,
     /// Mounts are served while a loss waits for its mend.
     ServesBeforeMend,
-    /// The vote that replaces a record leaves no receipt of the resolve.
-    ResolvesWithoutReceipt,
+    /// A record is dropped with no debt from after its resolve.
+    ForgetsWithoutDebt,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
@@ -58,7 +58,8 @@ enum Name {
 struct FirstSet {
     name: Name,
     has_receipt: bool,
-    has_resolve: bool,
+    /// It has the receipt that is to vouch for the resolve.
+    has_later_receipt: bool,
     has_other_write: bool,
     /// How many debts it has compared.
     bookmark: u8,
@@ -77,11 +78,14 @@ pub struct State {
     /// The mover has had the first set's vote.
     has_vote: bool,
     is_decided: bool,
-    /// The mover has had its resolve acknowledged, and has used its slot again.
+    /// The mover has had its resolve acknowledged, in its present session.
+    is_resolved: bool,
+    /// It has had a further receipt in that session.
+    is_vouched_for: bool,
+    /// The record is gone.
     is_forgotten: bool,
-    /// The first debt is the vote's receipt, the second is the resolve's if `owes_resolve`, and nothing pays any other.
+    /// The first debt is the vote's receipt, and the second the later one.
     debts: u8,
-    owes_resolve: bool,
     /// How many audits had begun at the hello of a mount that came after the decision. A revert ends its session.
     hello: Option<u8>,
     has_shown_old_name: bool,
@@ -107,16 +111,24 @@ impl Audit {
             Name::Present if state.is_decided => next.step(format_args!("the old name is removed"), |it| {
                 (it.first.name, it.is_orphan, it.awaited) = (Name::Gone, true, None);
             }),
-            Name::Voted if state.is_forgotten => next.step(format_args!("the intent is dropped"), |it| {
-                it.first.name = Name::Present;
-                it.debts += u8::from(!self.has(Flaw::TrustsMissingRecord));
-            }),
+            Name::Voted if state.is_forgotten => {
+                next.step(format_args!("the intent is dropped"), |it| it.first.name = Name::Present)
+            }
             Name::Voted if state.is_decided => next.step(format_args!("the intent is resolved"), |it| {
-                (it.first.name, it.first.has_resolve, it.is_forgotten) = (Name::Gone, true, true);
-                it.owes_resolve = self.has_mount && !self.has(Flaw::ResolvesWithoutReceipt);
-                it.debts += u8::from(it.owes_resolve);
+                (it.first.name, it.is_resolved) = (Name::Gone, true);
             }),
             _ => {}
+        }
+        if state.is_resolved && !state.is_vouched_for {
+            next.step(format_args!("the mover gets a later receipt"), |it| {
+                (it.first.has_later_receipt, it.is_vouched_for) = (true, true);
+            });
+        }
+        if state.is_vouched_for && !state.is_forgotten {
+            next.step(format_args!("the record is dropped"), |it| {
+                it.is_forgotten = true;
+                it.debts += u8::from(!self.has(Flaw::ForgetsWithoutDebt));
+            });
         }
         if state.has_vote && !state.is_decided {
             next.step(format_args!("the second set decides"), |it| (it.is_decided, it.debts) = (true, 1));
@@ -148,8 +160,7 @@ impl Audit {
         let has_paid = first.has_receipt || self.has(Flaw::CountsWrites) && first.has_other_write;
         first.awaits_mend = (from..state.debts).any(|debt| match debt {
             0 => !has_paid,
-            1 if state.owes_resolve => !first.has_resolve,
-            _ => true,
+            _ => !first.has_later_receipt,
         });
         (first.bookmark, state.shown) = (state.debts, state.debts);
         (first.begun, state.audits) = (first.begun + 1, state.audits + 1);
@@ -191,6 +202,7 @@ impl Model for Audit {
             Some(snapshot) if !state.is_reverted => {
                 next.step(format_args!("the first set is reverted"), |it| {
                     (it.first, it.is_reverted, it.hello) = (snapshot, true, None);
+                    it.is_resolved &= self.has(Flaw::TrustsLaterSession);
                 })
             }
             Some(_) => {}

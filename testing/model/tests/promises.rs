@@ -347,13 +347,13 @@ fn a_revert_at_any_moment_costs_no_moved_file() {
 #[test]
 fn every_rule_of_audits_is_needed() {
     use audit::Flaw::*;
-    for flaw in [CountsWrites, ShowsDebtsOnce, TrustsMissingRecord] {
+    for flaw in [CountsWrites, ShowsDebtsOnce, ForgetsWithoutDebt, TrustsLaterSession] {
         breaks(Audit { flaw: Some(flaw), ..REVERTS }, audit::LOSS_IS_FOUND);
     }
     for flaw in [HeedsEarlierAudit, MendsNoOrphan] {
         breaks(Audit { flaw: Some(flaw), ..REVERTS }, audit::MOVED_FILE_STAYS);
     }
-    for flaw in [OpensOnEarlierAudit, ServesBeforeMend, ResolvesWithoutReceipt] {
+    for flaw in [OpensOnEarlierAudit, ServesBeforeMend] {
         breaks(Audit { flaw: Some(flaw), has_mount: true, ..REVERTS }, audit::OLD_NAME_IS_HIDDEN);
     }
 }

@@ -169,6 +169,18 @@ impl History {
         Ok(self.ended.last().map(|observed| (task, observed)))
     }
 
+    /// Has a disk's loss count for as long as other faults leave it fewer than four sources.
+    pub(crate) fn note_unrepairable_losses(&mut self, world: &mut World) {
+        for server in Vec::from_iter(world.forgetful()) {
+            let absences = absences(world);
+            let spell = check::unrepairable(self.spells.iter().chain(&absences), server, world.now());
+            if let Some(spell) = spell.filter(|_| world.has_no_source_to_spare(server)) {
+                world.tally.add("disk.unrepairable", 1);
+                self.spells.push(spell);
+            }
+        }
+    }
+
     /// Checks that no call that is still under way has taken too long already.
     pub(crate) fn check_waits(&self, world: &World) -> Result<(), String> {
         self.running.values().try_for_each(|running| {
@@ -215,6 +227,10 @@ impl History {
     }
 }
 
+fn absences(world: &World) -> Vec<Spell> {
+    world.absences().map(|(node, time)| (Harm::Node(node), time)).collect()
+}
+
 impl Running {
     fn observed(&self, ending: Ending, end: Duration) -> Observed {
         Observed {
@@ -232,7 +248,7 @@ impl Running {
         if !service.is_tied {
             return service;
         }
-        let absences = Vec::from_iter(world.absences().map(|(node, time)| (Harm::Node(node), time)));
+        let absences = absences(world);
         service.and(check::owed(
             spells.iter().chain(&absences),
             (node, world.servers()),

@@ -109,6 +109,7 @@ fn intents(count: u64, decider: InodeId, edit: &Edit) -> Vec<Intent> {
         time: WallTime(0),
         mtime: None,
         patience_ms: 0,
+        laid_at: None,
         host: None,
     };
     (0..count).map(intent).collect()

@@ -36,6 +36,7 @@ fn leave_intent(farm: &mut Farm, mount: NodeId, name: impl Into<Bytes>, decider:
             time: client.wall(),
             mtime: None,
             patience_ms: 0,
+            laid_at: None,
             host: None,
         };
         client.apply(ROOT, Vote::new(intent.clone())).await.map(|_| intent)
@@ -314,6 +315,7 @@ fn a_move_that_two_directories_decide_is_finished_after_its_client_has_died() {
                 time: client.wall(),
                 mtime: None,
                 patience_ms: 0,
+                laid_at: None,
                 host: None,
             };
             for (inode, from, to) in [(ROOT, file, None), (dir, None, file)].into_iter().take(voters) {
@@ -531,6 +533,7 @@ fn a_stat_of_a_file_whose_decider_is_ruined_fails() {
                     time,
                     mtime: None,
                     patience_ms: 0,
+                    laid_at: None,
                     host: None,
                 }),
             )

@@ -177,7 +177,6 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
-#[ignore = "known issue: name-waits-after-an-outage"]
 fn no_change_of_names_waits_a_whole_second_for_a_dead_mounts_intent() {
     for seed in [693017, 693220] {
         assert_eq!(simulate(seed, Runs::Crowds, Detail::Silent).verdict, Ok(()), "seed {seed}");

@@ -78,6 +78,7 @@ fn intents() -> Vec<Intent> {
         time: WallTime(7),
         mtime: None,
         patience_ms: 0,
+        laid_at: None,
         host: None,
     };
     edits.map(intent).into()

@@ -13,7 +13,7 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
 use sixfold_protocol::read_lease::Part;
-use sixfold_protocol::timing::{INTENT_PATIENCE, Timeout};
+use sixfold_protocol::timing::{GC_GRACE, INTENT_PATIENCE, Timeout};
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure, sets};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, WallTime, unless_planted, wire};
 
@@ -176,6 +176,7 @@ impl Request {
                     | Op::EditQuotas(_)
                     | Op::KeepTokens(_)
                     | Op::FindToken(_)
+                    | Op::ResolveNow(_)
             )
         {
             sender.needs(Role::Admin)?;
@@ -269,7 +270,12 @@ impl Request {
         let may_wait = !self.may_pass_intents() || sets().all(|set| object.is_writable(set));
         let is_lost = intent.host.is_some_and(|(server, boot)| object.has_lost(server, boot));
         let patience = if intent.has_far_host(object.id()) { FAR_HOST_PATIENCE } else { INTENT_PATIENCE };
-        may_wait && !is_lost && !sets().all(|set| object.is_overdue(patience, set, since))
+        // Garbage collection would have finished it by now, unless a fault had kept that from running.
+        let is_old = intent.laid_at.is_some_and(|laid_at| {
+            sets().all(|set| object.has_outlasted(GC_GRACE, set, laid_at))
+                && !sixfold_protocol::is_planted!("transaction-01-wait-for-an-intent-of-any-age")
+        });
+        may_wait && !is_lost && !is_old && !sets().all(|set| object.is_overdue(patience, set, since))
     }
 }
 
@@ -450,6 +456,7 @@ mod tests {
             time: WallTime(2),
             mtime: None,
             patience_ms: 0,
+            laid_at: None,
             host: None,
         }];
         let life = Life::Alive(Attrs::new(Kind::File, 0o644, WallTime(1)));

@@ -130,7 +130,8 @@ impl Operation for Vote {
         }
         self.check(inode, edits)?;
 
-        let intent = Intent { time: inode.wall(), mtime: None, ..self.intent.clone() };
+        let intent =
+            Intent { time: inode.wall(), mtime: None, laid_at: Some(inode.ticket()), ..self.intent.clone() };
         if decides_alone {
             fetch_pointers(inode, edits)?;
             let laid_before = inode.state().intents.len();
@@ -525,26 +526,6 @@ impl Operation for Outcome {
             return Err(Error::from(LogError::Unknown { inode: inode.id(), down: Vec::new() }).into());
         }
         Ok(committed)
-    }
-}
-
-/// Gives whether a directory that has no record of a transaction may once have had one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub struct MayHaveForgotten(pub HasVoted);
-
-impl Operation for MayHaveForgotten {
-    type Output = bool;
-    const PROPERTIES: Properties = Properties::READ;
-    no_limits!(0);
-
-    fn apply(&self, inode: &mut View) -> Step<bool> {
-        let HasVoted { tx, slot, decider, asker: _ } = self.0;
-        if inode.state().attrs().is_none() || decider.seen < inode.low_water_mark() {
-            return Ok(true);
-        }
-        let key = vote_slot_key(tx.client, slot);
-        let in_slot = inode.item(&key)?.map(|value| decode_slot(inode, &key, &value)).transpose()?;
-        Ok(in_slot.is_some_and(|record| record.tx.counter > tx.counter))
     }
 }
 

@@ -3,16 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{join, join_all, ready, try_join, try_join_all};
+use futures::future::{join_all, ready, try_join, try_join_all};
 use sixfold_protocol::audit::Debts;
-use sixfold_protocol::ledger::LANES;
 use sixfold_protocol::timing::{EXTRA_PATIENCE_MAX, INTENT_PATIENCE, RECONNECT_AFTER, WAIT_MAX};
 use sixfold_protocol::{InodeId, LogError, OpId, unless_planted};
 
+use super::receipts::{Spell, receipts_of_counters};
 use crate::inode::{Decider, Intent, TxRecord};
 use crate::ops::{
-    Decide, Forget, HasIntent, HasVoted, MayHaveForgotten, Op, Operation, Output, Request, Resolve,
-    ResolveNow, Stat,
+    Decide, Forget, HasIntent, HasVoted, Op, Operation, Output, Request, Resolve, ResolveNow, Stat,
 };
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
@@ -54,13 +53,22 @@ pub async fn resolve_abandoned_if(
     if !outlasts_slow_parties(client, inode, intent).await.map_err(Error::nothing_changed)? {
         return Ok(());
     }
+    finish(client, inode, intent, is_still_needed).await
+}
+
+/// Has the deciders say for good whether a transaction has committed, and resolves its intent on `inode`.
+async fn finish(
+    client: &Client,
+    inode: InodeId,
+    intent: &Intent,
+    is_still_needed: impl Future<Output = bool>,
+) -> Result<()> {
     let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;
     let mut client = client.resting_on(intent.deciders.iter().map(|decider| decider.inode.set()));
-    let debts = match committed {
-        true => receipts_of_commit(&client, inode, intent).await,
-        false => call_for_mend(&client, inode, intent).await,
-    };
-    client = client.owed(debts.map_err(Error::nothing_changed)?);
+    if committed {
+        let debts = receipts_of_commit(&client, inode, intent).await;
+        client = client.owed(debts.map_err(Error::nothing_changed)?);
+    }
     if !is_still_needed.await {
         return Ok(());
     }
@@ -73,7 +81,7 @@ pub async fn resolve_abandoned_if(
 }
 
 /// The sole decider of an intent on `inode`, if that is on another set.
-pub(super) fn far_decider(intent: &Intent, inode: InodeId) -> Option<Decider> {
+fn far_decider(intent: &Intent, inode: InodeId) -> Option<Decider> {
     intent.deciders.first().copied().filter(|it| intent.deciders.len() == 1 && it.inode.set() != inode.set())
 }
 
@@ -82,32 +90,16 @@ async fn receipts_of_commit(client: &Client, inode: InodeId, intent: &Intent) ->
     let Some(decider) = far_decider(intent, inode) else { return Ok(Debts::new()) };
     let (before, set) = (client.new_id(), decider.inode.set());
     let question = HasVoted { tx: intent.tx, slot: intent.slot, decider, asker: inode };
-    apply_for_receipt(client, decider.inode, Decide(question)).await?;
-    Ok(client.receipts_after(set, before).into_iter().map(|receipt| (set, receipt)).collect())
-}
-
-/// An inode that is deleted gives no receipt, and nor does one that cannot tell whether it has given one.
-async fn apply_for_receipt<O: Operation>(client: &Client, inode: InodeId, op: O) -> Result<O::Output> {
-    match client.wanting_receipts().apply_once(inode, op.clone()).await {
-        Err(Error::Log(LogError::Unknown { down, .. })) if down.is_empty() => {
-            client.apply_once(inode, op).await
-        }
-        Err(Error::Gone(_) | Error::Conflict(_)) => client.apply_once(inode, op).await,
-        answer => answer,
+    match client.wanting_receipts().apply_once(decider.inode, Decide(question)).await {
+        // An inode that is deleted gives no receipt, and nor does one that cannot tell whether it has given one.
+        Err(Error::Gone(_) | Error::Conflict(_)) => {}
+        Err(Error::Log(LogError::Unknown { down, .. })) if down.is_empty() => {}
+        answer => _ = answer?,
     }
-}
-
-/// A decider drops its record once every intent is resolved. So an intent that has outlasted its record's place may be
-/// of a committed move, whose resolve its set has lost. No receipt shows that. To drop such an intent therefore leaves
-/// a debt that nobody can pay, which has the tree mended.
-async fn call_for_mend(client: &Client, inode: InodeId, intent: &Intent) -> Result<Debts> {
-    let Some(decider) = far_decider(intent, inode) else { return Ok(Debts::new()) };
-    let question = HasVoted { tx: intent.tx, slot: intent.slot, decider, asker: inode };
-    if !client.apply_once(decider.inode, MayHaveForgotten(question)).await? {
-        return Ok(Debts::new());
+    match client.receipts_after(set, before) {
+        receipts if receipts.is_empty() => receipts_of_counters(client, [set]).await,
+        receipts => Ok(receipts.into_iter().map(|receipt| (set, receipt)).collect()),
     }
-    let unused = client.new_id();
-    Ok([(decider.inode.set(), OpId { counter: unused.counter + u64::from(LANES - 1), ..unused })].into())
 }
 
 /// Whether an intent is still there after the time that its client and its deciders' sets need. Whoever has waited for it
@@ -143,8 +135,26 @@ pub async fn conclude(
 ) -> Result<()> {
     let client = &client.resting_on(record.others.iter().chain([&decider]).map(|inode| inode.set()));
     let (near, far): (Vec<_>, _) = record.others.into_iter().partition(|other| other.set() == decider.set());
-    try_join(resolve(client, record.tx, near, true), carry_out_now(client, record.tx, &far)).await?;
-    if is_still_needed.await { client.apply(decider, Forget(vec![record.tx])).await } else { Ok(()) }
+    let (_, debts) =
+        try_join(resolve(client, record.tx, near, true), carry_out_for_receipts(client, record.tx, &far))
+            .await?;
+    if !is_still_needed.await {
+        return Ok(());
+    }
+    let debts = unless_planted!(debts, "forget-a-far-record-without-a-debt", Debts::new());
+    client.clone().owed(debts).apply(decider, Forget(vec![record.tx])).await
+}
+
+/// Carries out intents, and gives receipts that their sets lose if they lose that.
+async fn carry_out_for_receipts(client: &Client, tx: OpId, inodes: &[InodeId]) -> Result<Debts> {
+    loop {
+        let spell = Spell::begin(client, inodes);
+        carry_out_now(client, tx, inodes).await?;
+        let debts = receipts_of_counters(client, spell.sets()).await?;
+        if spell.is_unbroken(client) {
+            return Ok(debts);
+        }
+    }
 }
 
 pub(super) async fn resolve(
@@ -166,21 +176,11 @@ async fn carry_out_now(client: &Client, tx: OpId, inodes: &[InodeId]) -> Result<
 
 /// The same for the driver of a transaction that `dir` has decided. It cannot say that the call is over unless this succeeds.
 pub(super) async fn show(client: &Client, dir: InodeId, tx: OpId, inodes: &[InodeId]) -> Result<()> {
-    carry_out_for_receipts(client, tx, inodes).await.map_err(|_| {
+    carry_out_now(client, tx, inodes).await.map_err(|_| {
         let sets = BTreeSet::from_iter(inodes.iter().map(|inode| inode.set()));
         LogError::Unknown { inode: dir, down: sets.into_iter().flat_map(|set| client.down(set)).collect() }
             .into()
     })
-}
-
-/// A directory gives the driver a receipt, to leave with the vote that replaces the record.
-async fn carry_out_for_receipts(client: &Client, tx: OpId, inodes: &[InodeId]) -> Result<()> {
-    let (dirs, files): (Vec<_>, Vec<_>) = inodes.iter().partition(|inode| inode.is_directory());
-    let resolve = ResolveNow(Resolve { tx, committed: true });
-    let resolves = dirs.into_iter().map(|dir| apply_for_receipt(client, dir, resolve.clone()));
-    let (of_dirs, of_files) =
-        join(join_all(Vec::from_iter(resolves)), carry_out_now(client, tx, &files)).await;
-    of_dirs.into_iter().try_for_each(|resolved| resolved.map(drop)).and(of_files)
 }
 
 /// Resolves the intents of this client's own attempt, which an outage has left on `inodes`, as soon as their sets are back.
@@ -197,7 +197,7 @@ pub(super) async fn resolve_after_outage(
         client.sleep(RECONNECT_AFTER).await;
         if involved().all(|inode| client.is_writable(inode.set())) {
             let resolved =
-                join_all(inodes.iter().map(|inode| resolve_abandoned(client, *inode, intent))).await;
+                join_all(inodes.iter().map(|inode| finish(client, *inode, intent, ready(true)))).await;
             if resolved.iter().all(Result::is_ok) {
                 return true;
             }

@@ -8,10 +8,11 @@ use std::pin::pin;
 use futures::FutureExt;
 use futures::future::{OptionFuture, RemoteHandle, join, join_all, pending, select, try_join_all};
 use sixfold_protocol::timing::{INTENT_PATIENCE, RECALL_AHEAD_AFTER};
-use sixfold_protocol::{InodeId, Instant, OpId, TermId, is_planted, unless_planted};
+use sixfold_protocol::{InodeId, Instant, OpId, SetId, TermId, is_planted, unless_planted};
 
-use super::abandoned::{far_decider, resolve, resolve_after_outage, show};
+use super::abandoned::{resolve, resolve_after_outage, show};
 use super::lines::{Spot, Turn};
+use super::vote_slots::{FarRecord, note_debts};
 use super::{FarVotes, Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
@@ -25,9 +26,6 @@ use crate::{Client, Conflict, Error, Locking, LogError, Result, placement};
 /// A link never waits once its file has voted. So any victim's vote may wait for a link, even if its transaction has
 /// a place in a line. The same goes for a step of a mend.
 const LINK_RANK: u64 = 0;
-
-/// The sets exchange their own words every second, which covers all but the latest records.
-const FAR_RECORDS_MAX: usize = 4096;
 
 pub(super) struct Attempt<'a> {
     client: &'a Client,
@@ -107,11 +105,9 @@ impl<'a> Attempt<'a> {
             "transaction-04-drop-the-intents-of-a-commit-in-doubt",
             false
         );
+        let record = self.far_record(outcome.is_ok() || is_in_doubt);
         let shown = if outcome.is_ok() { self.show_across_sets().await } else { Ok(()) };
-        if outcome.is_ok() {
-            self.note_record();
-        }
-        self.resolve_later((!is_in_doubt).then_some(outcome.is_ok()));
+        self.resolve_later((!is_in_doubt).then_some(outcome.is_ok()), record);
         outcome.and(shown)
     }
 
@@ -141,7 +137,7 @@ impl<'a> Attempt<'a> {
         self.find_parts();
         let refusal = self.find_refusal().await.err();
         self.client.coordinator().under_way.lock().remove(&self.tx);
-        self.resolve_later(Some(false));
+        self.resolve_later(Some(false), self.far_record(false));
         refusal.unwrap_or(Error::Conflict(Conflict::Aborted))
     }
 
@@ -235,10 +231,19 @@ impl<'a> Attempt<'a> {
         if is_planted!("transaction-11-walk-before-the-moved-directory-has-voted") {
             self.ask_first(&first).await?;
         }
+        let (client, near) = (self.client, self.directory().set());
+        let is_debtor = |set: &SetId| *set != near && !client.receipts_after(*set, self.tx).is_empty();
+        let mut debtors = Vec::from_iter(self.parts.keys().map(|inode| inode.set()).filter(is_debtor));
         match self.turn {
-            Some(turn) => self.decide_in_line(turn).await,
-            None => self.ask_directory().await,
+            Some(turn) => self.decide_in_line(turn).await?,
+            None => self.ask_directory().await?,
         }
+        // A victim may have been changed meanwhile.
+        debtors.retain(|set| self.parts.keys().any(|inode| inode.set() == *set));
+        if !debtors.is_empty() {
+            note_debts(client, near, self.tx, &debtors);
+        }
+        Ok(())
     }
 
     /// Rule 11.
@@ -256,22 +261,15 @@ impl<'a> Attempt<'a> {
         Ok(())
     }
 
-    /// A client whose changes leave marks of all the sets that take part.
-    ///
-    /// The directory's vote replaces the last record in its slot. That rests on the resolves of an earlier
-    /// transaction, so a set that went back to before those would take it for aborted.
+    /// A client whose changes leave marks and debts of all the sets that take part.
     fn marking(&self) -> Client {
-        let earlier =
-            self.client.coordinator().far_records.lock().get(&(self.directory(), self.slot)).cloned();
         let sets = BTreeSet::from_iter(self.parts.keys().map(|inode| inode.set()));
-        let (replaced, earlier) = earlier.unwrap_or((self.tx, Vec::new()));
-        let own = sets.iter().filter(|_| sets.len() > 1).map(|set| (*set, self.tx));
-        let receipts = |(set, tx)| self.client.receipts_after(set, tx).into_iter().map(move |it| (set, it));
+        let receipts = |&set| self.client.receipts_after(set, self.tx).into_iter().map(move |it| (set, it));
         // The anchor's vote has the mount's receipt.
         let errand = self.client.errand().filter(|_| self.has_committed && sets.len() > 1);
-        let debts = own.chain(earlier.iter().map(|set| (*set, replaced))).flat_map(receipts);
+        let debts = sets.iter().filter(|_| sets.len() > 1).flat_map(receipts);
         let debts = debts.chain(errand.map(|it| (it.dir.set(), it.receipt))).collect();
-        self.client.resting_on(sets.into_iter().chain(earlier)).owed(debts)
+        self.client.resting_on(sets).owed(debts)
     }
 
     /// The client with which to ask a decider.
@@ -283,16 +281,13 @@ impl<'a> Attempt<'a> {
         self.marking().after(FarVotes { tx: self.tx, voters, asked_at: self.began_at })
     }
 
-    fn note_record(&self) {
-        let (dir, far_records) = (self.directory(), &mut *self.client.coordinator().far_records.lock());
-        let far = Vec::from_iter(self.parts.keys().map(|inode| inode.set()).filter(|set| *set != dir.set()));
-        far_records.remove(&(dir, self.slot));
-        if !far.is_empty() {
-            far_records.insert((dir, self.slot), (self.tx, far));
-        }
-        if far_records.len() > FAR_RECORDS_MAX {
-            far_records.pop_front();
-        }
+    fn far_record(&self, may_have_committed: bool) -> FarRecord {
+        let is_named = |inode: &InodeId| may_have_committed && inode.set() != self.directory().set();
+        FarRecord::new(
+            self.client,
+            self.intent(Vec::new()),
+            self.laid.iter().copied().filter(is_named).collect(),
+        )
     }
 
     /// The directory of the target.
@@ -530,7 +525,7 @@ impl<'a> Attempt<'a> {
 
     /// Resolves the intents in the background, and then frees the vote slot unless a record may still be needed. If it is not
     /// known whether the attempt has `committed`, only the deciders can say (rule 4).
-    fn resolve_later(&mut self, committed: Option<bool>) {
+    fn resolve_later(&mut self, committed: Option<bool>, record: FarRecord) {
         let slow_birth = OptionFuture::from(self.slow_birth.take());
         let (client, laid, intent) = (self.marking(), self.laid.clone(), self.intent(Vec::new()));
         let spared = std::mem::take(&mut self.spared);
@@ -549,13 +544,12 @@ impl<'a> Attempt<'a> {
                 None => false,
             };
             let laid = &laid | &spared;
-            // A later record in the slot would make a far voter suspect that its set has lost a resolve.
-            let is_far = laid.iter().any(|inode| far_decider(&intent, *inode).is_some());
-            if is_resolved || committed == Some(false) && !is_far {
-                client.coordinator().vote_slots.lock().free(intent.slot);
-            }
-            if !is_resolved && Box::pin(resolve_after_outage(&client, &intent, &laid)).await && is_far {
-                client.coordinator().vote_slots.lock().free(intent.slot);
+            let resolve_after_outage = || Box::pin(resolve_after_outage(&client, &intent, &laid));
+            if committed == Some(false) {
+                record.release(&client);
+                _ = is_resolved || resolve_after_outage().await;
+            } else if is_resolved || resolve_after_outage().await {
+                record.release(&client);
             }
         });
     }
@@ -571,6 +565,7 @@ impl<'a> Attempt<'a> {
             time: self.client.wall(),
             mtime: None,
             patience_ms: self.lessons.patience.as_millis() as u16,
+            laid_at: None,
             host: self.client.host(),
         }
     }

@@ -33,6 +33,7 @@ impl<'a> Earmarks<'a> {
             time: client.wall(),
             mtime: None,
             patience_ms: 0,
+            laid_at: None,
             host: client.host(),
         };
         let laid = names.iter().map(|(dir, name)| (*dir, earmark(name))).collect();

@@ -34,6 +34,7 @@ impl Pause {
             time,
             mtime: None,
             patience_ms: 0,
+            laid_at: None,
             host: None,
         };
         client.apply(self.dir, Vote::new(intent)).await.map(drop).map_err(Error::nothing_changed)

@@ -96,6 +96,7 @@ impl Sessions {
             Reply::Inode(..) | Reply::Answer(..) | Reply::Referenced(_) => return Some(reply),
             Reply::Welcome => {
                 (session.state, session.rejected) = (State::Open, None);
+                self.rollbacks[usize::from(server.set().0)].receipts.opened += 1;
                 self.review_doubts(server.set(), now);
                 self.note_change(server.set(), now);
                 return Some(reply);

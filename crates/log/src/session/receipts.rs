@@ -14,6 +14,8 @@ use super::Sessions;
 /// What a client knows of its receipts in one set.
 #[derive(Default)]
 pub(super) struct Receipts {
+    /// How many sessions have opened.
+    pub(super) opened: u64,
     /// By lane, the last write that was acknowledged.
     acknowledged: BTreeMap<u16, OpId>,
     /// The same for a client inside a server, which refuses no set, and only passes receipts on.
@@ -60,6 +62,11 @@ impl Sessions {
     /// How many sessions this client has begun with the servers of a set.
     pub(crate) fn count_begun(&self, set: SetId) -> u64 {
         set.servers().map(|server| self[server].serial).sum()
+    }
+
+    /// How many of those have opened.
+    pub(crate) fn count_opened(&self, set: SetId) -> u64 {
+        self.rollbacks.get(usize::from(set.0)).map_or(0, |it| it.receipts.opened)
     }
 
     /// The last write in each lane that a set has acknowledged.

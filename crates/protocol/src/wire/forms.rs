@@ -227,7 +227,7 @@ forms! {
     struct Instant(u64) for time::Instant;
     struct GrantId for id::GrantId { 0 boot: BootId, 1 serial: u64 }
     struct Version for id::Version { 0 epoch: u64, 1 seq: u64, 2 term: TermId }
-    struct Ticket(u64) for time::Ticket;
+    pub struct Ticket(u64) for time::Ticket;
 
     struct Key(Blob) for item::Key;
     struct Page for item::Page { 0 items: Vec<(Key, Blob)>, 1 end: Key }

@@ -54,6 +54,7 @@ impl Vandal {
             time: WallTime(0),
             mtime: None,
             patience_ms: 0,
+            laid_at: None,
             host: None,
         };
         let (client, vote) = (self.0.client().clone(), Vote { decides, ..Vote::new(intent) });

@@ -199,6 +199,7 @@ async fn edit_alone(client: &Client, inode: InodeId, edit: Edit) -> sixfold_fs::
         time: WallTime(0),
         mtime: None,
         patience_ms: 0,
+        laid_at: None,
         host: None,
     };
     client.apply(inode, Vote { decides: Some(Vec::new()), ..Vote::new(intent) }).await.map(drop)

@@ -275,6 +275,7 @@ mod tests {
             time: WallTime(0),
             mtime: None,
             patience_ms: 0,
+            laid_at: None,
             host: None,
             edits: vec![],
         };

@@ -14,4 +14,4 @@ pub(crate) use file_locks::{LockContext, note_excuses};
 pub(crate) use linearizable::linearizable;
 pub(crate) use service::{Service, quorum_answered, shares_are_fair};
 pub(crate) use snapshot::Picture;
-pub(crate) use spells::{Harm, Spell, owed};
+pub(crate) use spells::{Harm, Spell, owed, unrepairable};

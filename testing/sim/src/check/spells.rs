@@ -83,6 +83,23 @@ pub(crate) fn owed<'a>(
     Service { wait_max, reads_succeed: succeeds, writes_succeed: succeeds, ..Service::DELAYED }
 }
 
+/// A `server` that needs all the others for its repair cannot get over its fault while one of them is away. If that is so `now`,
+/// and has been since its fault still counted, this gives the fault as one that has lasted until now.
+pub(crate) fn unrepairable<'a>(
+    spells: impl Iterator<Item = &'a Spell> + Clone,
+    server: NodeId,
+    now: Duration,
+) -> Option<Spell> {
+    let first = server - server % SET_SIZE;
+    let others = Vec::from_iter((first..first + SET_SIZE).filter(|it| *it != server));
+    let is_hindered =
+        spells.clone().any(|(harm, it)| it.start <= now && now <= it.end && !harm.spares(&others));
+    let still_counts =
+        |(harm, it): &&Spell| matches!(harm, Harm::Node(it) if *it == server) && now <= it.end + AFTERMATH;
+    let start = spells.filter(still_counts).map(|(_, it)| it.start).max().filter(|_| is_hindered)?;
+    Some((Harm::Node(server), start..now))
+}
+
 #[cfg(test)]
 mod tests {
     use super::Harm::{Links, Node};
@@ -105,6 +122,20 @@ mod tests {
             let spells = Vec::from_iter(harms.into_iter().map(|harm| (harm, at(10)..at(20))));
             let service = owed(spells.iter(), (12, 12), at(began)..at(began + 1));
             assert_eq!((service.writes_succeed, service.wait_max.as_secs()), due, "{spells:?}, {began}");
+        }
+    }
+
+    #[test]
+    fn a_fault_is_prolonged_only_while_another_server_is_away_and_never_revived() {
+        let at = Duration::from_secs;
+        for (other, now, is_prolonged) in [
+            (Node(1), 12, true),
+            (Node(1), 16, false),
+            (Node(6), 12, false),
+            (Links(vec![(12, 1)]), 12, false),
+        ] {
+            let spells = [(Node(0), at(10)..at(11)), (other, at(9)..at(20))];
+            assert_eq!(unrepairable(spells.iter(), 0, at(now)).is_some(), is_prolonged, "{spells:?}, {now}");
         }
     }
 

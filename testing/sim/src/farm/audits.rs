@@ -87,6 +87,22 @@ impl Scene {
         renamed
     }
 
+    /// The mover makes two changes across the sets, and then one that takes the move's vote slot. Then it dies.
+    fn replace_record(&mut self) {
+        let Self { new, mover, .. } = *self;
+        self.farm.pass(SECOND);
+        self.farm.call(mover, async move |client| {
+            let mut set = new.set();
+            while set == new.set() {
+                set = create(&client, new, "brief", Kind::Directory).await?.set();
+                client.rmdir(new, "brief".into()).await?;
+            }
+            client.sleep(SECOND).await;
+            client.rename(new, "other".into(), new, "next".into(), Rename::Replace).await
+        });
+        self.farm.world.stop(mover, Stop::PowerCut);
+    }
+
     fn revert(&mut self, mut frozen: Frozen) {
         servers_of(0).for_each(|server| self.farm.world.revert(server, &mut frozen));
     }
@@ -347,18 +363,51 @@ fn a_file_that_was_linked_into_a_directory_outlasts_the_removal_of_an_old_name_o
     scene.check_is_mended().unwrap();
 }
 
-/// The snapshot has every receipt. The next rename replaces the record by which its intents could be resolved.
+/// The snapshot has every receipt of the move, and the record by which its intents could be resolved is gone.
 #[test]
 fn a_set_that_is_reverted_to_the_middle_of_a_move_is_mended() {
     on_cases(4, |seed| {
         let (mut scene, frozen, renamed) = Scene::with_snapshot(seed, Kind::File, |it| it.move_up_to(it.new));
         assert_eq!(scene.farm.wait(renamed, SECOND), Some(Ok(())));
-        let Scene { new, mover, .. } = scene;
-        scene.farm.call(mover, async move |it| {
-            it.rename(new, "other".into(), new, "next".into(), Rename::Replace).await
-        });
-        scene.farm.world.stop(mover, Stop::PowerCut);
+        scene.replace_record();
         scene.revert_and_remove_old_name_if(frozen, seed % 2 == 0);
+        scene.check_is_mended()
+    });
+}
+
+/// Its mount has seen nothing amiss, and its next receipts from that set say nothing about the resolve.
+#[test]
+fn so_is_one_that_is_reverted_before_its_movers_next_change() {
+    on_cases(4, |seed| {
+        let (mut scene, frozen, renamed) = Scene::with_snapshot(seed, Kind::File, |it| it.move_up_to(it.new));
+        assert_eq!(scene.farm.wait(renamed, SECOND), Some(Ok(())));
+        scene.farm.pass(100 * MILLISECOND);
+        // So no server of the first set can finish the move by the record.
+        let cuts = scene.part_sets();
+        scene.revert(frozen);
+        scene.farm.pass(5 * SECOND);
+        scene.replace_record();
+        scene.farm.world.network.unblock(&cuts);
+        scene.check_is_mended()
+    });
+}
+
+#[test]
+fn so_is_one_whose_moves_record_has_been_pruned() {
+    on_cases(4, |seed| {
+        let (mut scene, frozen, renamed) = Scene::with_snapshot(seed, Kind::File, |it| it.move_up_to(it.new));
+        assert_eq!(scene.farm.wait(renamed, SECOND), Some(Ok(())));
+        scene.farm.world.stop(scene.mover, Stop::PowerCut);
+        let (admin, new) = (scene.farm.admin(), scene.new);
+        scene.farm.call(admin, async move |client| client.prune_all(new).await);
+        scene.farm.pass(10 * SECOND);
+        let cuts = scene.part_sets();
+        scene.revert(frozen);
+        scene.make_up_for_the_loss();
+        scene.farm.world.network.unblock(&cuts);
+        let mount = scene.farm.mount();
+        scene.farm.pass(2 * SECOND);
+        scene.check_shows_only_new_name(mount)?;
         scene.check_is_mended()
     });
 }
@@ -613,7 +662,6 @@ fn a_set_that_is_reverted_shows_no_old_name_although_its_dead_links_look_open() 
 
 /// The vote is of an attempt that its mount has given up, and arrives after that mount's next move.
 #[test]
-#[ignore = "known issue: needless-mend"]
 fn a_late_vote_of_a_dead_mount_has_no_sound_set_mended() {
     let mut scene = Scene::new(TrueTime::default(), 0, Kind::File);
     let (old, new, mover) = (scene.old, scene.new, scene.mover);
@@ -622,11 +670,45 @@ fn a_late_vote_of_a_dead_mount_has_no_sound_set_mended() {
         client.rename(old, "it".into(), new, "it".into(), Rename::Replace).await?;
         let edits = vec![ops::SetName { name: "late".into(), from: None, to: None }.into()];
         let deciders = vec![Decider { inode: new, role: Role::Directory, seen: 0 }];
-        let intent =
-            Intent { tx, slot: 0, rank: 1, deciders, edits, time, mtime: None, patience_ms: 0, host: None };
+        let intent = Intent {
+            tx,
+            slot: 0,
+            rank: 1,
+            deciders,
+            edits,
+            time,
+            mtime: None,
+            patience_ms: 0,
+            laid_at: None,
+            host: None,
+        };
         client.apply(old, ops::Vote::new(intent)).await
     });
     scene.farm.world.stop(mover, Stop::Crash);
     scene.farm.pass(30 * SECOND);
     assert_eq!(scene.count_mends(), 0, "a sound set was mended");
+}
+
+/// The move's decider is never asked, and is deleted before its intents can be dropped.
+#[test]
+fn a_move_that_an_outage_has_failed_has_no_sound_set_mended() {
+    on_cases(4, |seed| {
+        let mut scene = Scene::new(TrueTime::default(), seed, Kind::File);
+        let Scene { old, new, mover, .. } = scene;
+        let empty = scene.farm.make(async move |client| directory_on(&client, SetId(1), new).await);
+        scene.farm.call(mover, async move |client| client.lookup(old, "it".into()).await);
+        scene.new = empty;
+        let renamed = scene.move_up_to(old);
+        let cuts = both_ways((0..2).flat_map(|one| (2..=mover).map(move |other| (one, other))));
+        scene.farm.world.network.block(&cuts);
+        assert!(scene.farm.wait(renamed, 30 * SECOND).is_some_and(|it| it.is_err()));
+        scene.farm.make(async move |client| client.rmdir(new, "it".into()).await);
+        if seed % 2 == 0 {
+            scene.farm.world.stop(mover, Stop::Crash);
+        }
+        scene.farm.pass(15 * SECOND);
+        scene.farm.world.network.unblock(&cuts);
+        scene.farm.pass(30 * SECOND);
+        if scene.count_mends() == 0 { Ok(()) } else { Err("a sound set was mended".into()) }
+    });
 }

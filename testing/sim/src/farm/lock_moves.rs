@@ -200,19 +200,51 @@ fn writers_that_take_turns_do_not_make_the_lock_flap() {
     }
 }
 
+#[test]
+fn nobody_waits_for_an_abandoned_intent_that_has_outlasted_an_outage() {
+    let mut farm = Farm::new(0);
+    let [dead, waiter] = farm.mounts(2)[..] else { unreachable!() };
+    abandon_an_intent(&mut farm, dead);
+    (0..2).for_each(|server| farm.world.stop(server, Stop::Crash));
+    farm.pass(10 * SECOND);
+    (0..2).for_each(|server| farm.world.start(server));
+    farm.call(waiter, async |client| {
+        while !client.down(ROOT.set()).is_empty() {
+            client.sleep(MILLISECOND).await;
+        }
+        Ok(())
+    });
+    let (_, took) = farm.call(waiter, async |client| create(&client, ROOT, "name", Kind::File).await);
+    assert!(took < 500 * MILLISECOND, "the create took {took:?}");
+}
+
+fn abandon_an_intent(farm: &mut Farm, mount: NodeId) {
+    farm.call(mount, async |client| {
+        let edits = vec![SetName { name: "name".into(), from: None, to: None }.into()];
+        let (tx, time, deciders) = (client.new_id(), client.wall(), Vec::new());
+        let intent = Intent {
+            tx,
+            slot: 0,
+            rank: 1,
+            deciders,
+            edits,
+            time,
+            mtime: None,
+            patience_ms: 0,
+            laid_at: None,
+            host: None,
+        };
+        client.apply(ROOT, Vote::new(intent)).await
+    });
+    farm.world.stop(mount, Stop::Crash);
+}
+
 /// Each write of the other mount makes the home load the directory's state anew.
 #[test]
 fn a_wait_for_an_abandoned_intent_does_not_begin_again_whenever_the_lock_has_moved() {
     let mut farm = Farm::new(0);
     let [dead, waiter, writer] = farm.mounts(3)[..] else { unreachable!() };
-    farm.call(dead, async |client| {
-        let edits = vec![SetName { name: "name".into(), from: None, to: None }.into()];
-        let (tx, time, deciders) = (client.new_id(), client.wall(), Vec::new());
-        let intent =
-            Intent { tx, slot: 0, rank: 1, deciders, edits, time, mtime: None, patience_ms: 0, host: None };
-        client.apply(ROOT, Vote::new(intent)).await
-    });
-    farm.world.stop(dead, Stop::Crash);
+    abandon_an_intent(&mut farm, dead);
     let _writes = farm.repeat(writer, 300 * MILLISECOND, |client| async move {
         client.advise_lock(ROOT);
         create(&client, ROOT, format!("{}", client.new_id().counter), Kind::File).await

@@ -169,8 +169,18 @@ fn is_out_of_loop(inode: InodeId, name: &Pointer, kept: &[Pointer]) -> bool {
 async fn plant(client: &Client, inode: InodeId, edit: Edit) -> Result<()> {
     let (tx, time, edits) = (client.new_id(), client.wall(), vec![edit]);
     let deciders = vec![Decider { inode, role: Role::Directory, seen: u64::MAX }];
-    let intent =
-        Intent { tx, slot: 0, rank: 0, deciders, edits, time, mtime: None, patience_ms: 0, host: None };
+    let intent = Intent {
+        tx,
+        slot: 0,
+        rank: 0,
+        deciders,
+        edits,
+        time,
+        mtime: None,
+        patience_ms: 0,
+        laid_at: None,
+        host: None,
+    };
     client.apply(inode, Vote { decides: Some(Vec::new()), ..Vote::new(intent) }).await.map(drop)
 }
 

@@ -145,27 +145,40 @@ fn assert_within(cost: &Cost, [entries, messages, round_trips]: [f64; 3]) {
     );
 }
 
-#[test]
-fn a_job_moves_between_queues() {
-    let cost = cost((32, 130 * MILLISECOND), |turn| async move {
+fn cost_of_a_jobs_move() -> Cost {
+    cost((32, 130 * MILLISECOND), |turn| async move {
         let (name, dir) = (turn.name(turn.count % JOBS), turn.dir(turn.count));
         match turn.count.checked_sub(JOBS).map(|before| turn.dir(before)) {
             None => turn.create(dir, name, LINE).await,
             Some(from) if from == dir => Ok(()),
             Some(from) => turn.rename((from, name.clone()), (dir, name)).await,
         }
-    });
-    assert_within(&cost, [3.9, 105.0, 6.2]);
+    })
+}
+
+fn cost_of_a_spooled_file() -> Cost {
+    cost((4, SECOND), |turn| async move {
+        turn.create(turn.dir(turn.count), turn.name(turn.count), LINE).await?;
+        let Some(old) = turn.count.checked_sub(2) else { return Ok(()) };
+        turn.unlink(turn.dir(old), turn.name(old)).await
+    })
+}
+
+#[test]
+fn a_job_moves_between_queues() {
+    assert_within(&cost_of_a_jobs_move(), [3.8, 105.0, 6.2]);
 }
 
 #[test]
 fn a_file_is_spooled_and_removed_two_seconds_later() {
-    let cost = cost((4, SECOND), |turn| async move {
-        turn.create(turn.dir(turn.count), turn.name(turn.count), LINE).await?;
-        let Some(old) = turn.count.checked_sub(2) else { return Ok(()) };
-        turn.unlink(turn.dir(old), turn.name(old)).await
-    });
-    assert_within(&cost, [7.8, 235.0, 8.8]);
+    assert_within(&cost_of_a_spooled_file(), [7.8, 235.0, 8.8]);
+}
+
+#[test]
+#[ignore = "known issue: names-miss-their-budget"]
+fn a_jobs_move_and_a_spooled_file_keep_their_first_budgets() {
+    assert_within(&cost_of_a_spooled_file(), [7.8, 230.0, 7.9]);
+    assert_within(&cost_of_a_jobs_move(), [3.8, 105.0, 5.8]);
 }
 
 #[test]

@@ -626,3 +626,23 @@ fn a_far_mount_moves_a_directory_however_deep_the_tree_and_however_slow_its_vote
 fn a_mount_that_is_most_of_a_second_away_moves_a_directory_into_a_busy_tree() {
     move_from_afar::<5>(900);
 }
+
+/// The inode has forgotten whether the write has run. So it takes the word of all five stores that are left.
+#[test]
+fn a_write_whose_home_is_lost_outlasts_a_pruning_and_a_broken_connection() {
+    on_cases(SET_SIZE as u64, |case| {
+        let mut farm = Farm::new(case);
+        let (file, mount, other) = (farm.make_file(), farm.mount(), farm.admin());
+        let append = move |client: Client| async move { client.append(file, LINE).await };
+        farm.call(mount, append);
+        let home = home_of(file);
+        farm.world.stop(home, Stop::PowerCut);
+        let appended = farm.start(mount, append);
+        farm.pass(MILLISECOND);
+        farm.world.pause(mount);
+        farm.call(other, async move |client| append(client.clone()).await.and(client.prune_all(file).await));
+        farm.world.network.break_calls(mount, &[case as NodeId], false);
+        farm.world.resume(mount);
+        farm.wait(appended, 10 * SECOND).ok_or("the write hangs")?.map(drop).map_err(|it| it.to_string())
+    });
+}

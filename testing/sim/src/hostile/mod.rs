@@ -168,7 +168,7 @@ impl Attacker {
         let inodes = Self::inodes();
         let forge = &mut Forge::new(choose, &inodes, self.client);
         let greeting = Request::Query(forge.any(), Query::Greet(forge.any()));
-        self.send_as_is(ServerId(forge.below(SET_SIZE) as u16), greeting);
+        self.send(ServerId(forge.below(SET_SIZE) as u16), greeting);
     }
 
     /// Greets every server with what the thief likes.
@@ -184,7 +184,7 @@ impl Attacker {
             superblock,
         };
         for server in SetId(0).servers() {
-            self.send_as_is(server, Request::Query(0, Query::Greet(greeting.clone().into())));
+            self.send(server, Request::Query(0, Query::Greet(greeting.clone().into())));
         }
     }
 
@@ -444,18 +444,7 @@ impl Attacker {
         SetId(0).servers().for_each(|server| self.send(server, Request::Inode(inode, request.clone())));
     }
 
-    fn send(&mut self, server: ServerId, mut request: Request) {
-        // One server's word that the others are old must stop a set, or five old folders would outvote the sixth.
-        // So must its word that it has a commit which they lack. Only `slander`, whose run expects no service, tells such lies.
-        if let Request::Query(_, Query::Greet(greeting)) = &mut request {
-            greeting.superblock.peers = Default::default();
-            let disputes = &mut greeting.superblock.disputes;
-            disputes.begun = disputes.begun.min(disputes.ended);
-        }
-        self.send_as_is(server, request);
-    }
-
-    fn send_as_is(&mut self, server: ServerId, request: Request) {
+    fn send(&mut self, server: ServerId, request: Request) {
         if !std::mem::replace(&mut self.is_connected[server.slot()], true) {
             self.connect(server, self.client);
         }

@@ -1,4 +1,4 @@
-//! A writer's false commit may stop its set for a dispute. An operator then gives that commit up, as the manual says.
+//! A writer's false commit, or a false greeting, may stop its set for a dispute. An operator then gives it up, as the manual says.
 //!
 //! The honest calls are owed as much as ever, since they wait 5 s for a set. A dispute about one of their inodes is left to fail them.
 
@@ -20,7 +20,9 @@ impl Run {
         let shown = Vec::from_iter(shown.filter(|(_, health)| health.dispute.is_some()));
         let holders = shown.iter().filter(|(_, health)| health.disputed > 0);
         let disputed = Vec::from_iter(holders.flat_map(|(_, health)| health.beyond_repair.clone()));
-        let has_begun = !disputed.is_empty() || self.operator.is_some();
+        // A thief with a server's credential needs no commit to begin one.
+        let is_thief = matches!(self.plan.scenario, Scenario::Attack(Role::Server(_)));
+        let has_begun = is_thief || !disputed.is_empty() || self.operator.is_some();
         if shown.is_empty() || !has_begun || !disputed.into_iter().all(Attacker::owns) {
             return;
         }
@@ -38,4 +40,23 @@ impl Run {
             }
         });
     }
+}
+
+/// About one run in 600 draws such a lie by itself.
+#[test]
+fn a_thiefs_false_disputes_among_its_other_forgeries_cost_no_call_and_no_data() {
+    use sixfold_protocol::generation::{Disputes, Superblock};
+
+    super::check_calm_runs(12, |run| {
+        let role = Role::Server(sixfold_protocol::ServerId(0));
+        run.plan.scenario = Scenario::Attack(role);
+        run.set_up()?;
+        let lie = Superblock { disputes: Disputes { begun: 1, ended: 0 }, ..Superblock::default() };
+        run.world.attack_with(role, |thief, _| thief.greet_all_with(lie));
+        run.run_bursts()?;
+        run.check_progress()?;
+        run.check_healing()?;
+        assert!(run.world.tally.count("attack.disputes_given_up") > 0, "the lie has stopped nothing");
+        run.check_durability()
+    });
 }

@@ -292,6 +292,7 @@ impl Run {
             }
             self.steps += 1;
             if self.steps.is_multiple_of(1024) {
+                self.history.note_unrepairable_losses(&mut self.world);
                 self.history.check_waits(&self.world)?;
                 self.end_liars_dispute();
             }

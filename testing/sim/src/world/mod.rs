@@ -20,6 +20,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sixfold_fs::{Client, Config, Locking};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::level::Stage;
 use sixfold_protocol::machine::{Action, Event};
@@ -446,6 +447,26 @@ impl World {
         }
         *budget = Some((server, damage));
         self.forget_stage(server);
+    }
+
+    /// The servers whose disks were the last of their sets to be damaged.
+    pub(crate) fn forgetful(&self) -> impl Iterator<Item = NodeId> {
+        self.forgetful.iter().flatten().map(|(server, _)| *server)
+    }
+
+    /// Whether this server's repair needs every other that could be a source: fewer than four others run, or one of them
+    /// lacks a commit that this one lacks too.
+    pub(crate) fn has_no_source_to_spare(&self, server: NodeId) -> bool {
+        let set = ServerId(server as u16).set();
+        let is_running = |other: &NodeId| *other != server && self.running_server(*other).is_some();
+        set.servers().map(|it| it.0.into()).filter(is_running).count() < sixfold_protocol::DATA_FRAGMENTS
+            || self.inodes.iter().filter(|inode| inode.set() == set).any(|&inode| {
+                let copy = |server: NodeId| self.running_server(server)?.replica_state(inode);
+                let copies = Vec::from_iter(set.servers().filter_map(|it| copy(it.0.into())));
+                let newest = copies.iter().map(|it| it.committed).max().unwrap_or_default();
+                let lacks = |it: &ReplicaState| it.partial || it.last < newest;
+                copy(server).is_some_and(|it| lacks(&it)) && copies.iter().filter(|it| lacks(it)).count() > 1
+            })
     }
 
     pub(crate) fn note(&mut self, line: std::fmt::Arguments) {

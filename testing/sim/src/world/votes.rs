@@ -102,6 +102,7 @@ mod tests {
             time: WallTime(0),
             mtime: None,
             patience_ms: 0,
+            laid_at: None,
             host: None,
         };
         (0..tries).for_each(|serial| votes.note_try(InodeId::ROOT, &intent, Some(serial)));

@@ -77,6 +77,7 @@ fn intent(client: &Client, deciders: &[(InodeId, Role)], edit: impl Into<Edit>) 
         time: WallTime(0),
         mtime: None,
         patience_ms: 0,
+        laid_at: None,
         host: None,
     }
 }

@@ -1,0 +1,1 @@
+# New seeds, sorted by how they fail

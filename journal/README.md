@@ -42,6 +42,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [Checking the protocol's rules, state by state](experiments/model-check.md)
 - [A home's requests in waves](experiments/waves.md)
 - [Where a hot call waits](experiments/where-hot-calls-wait.md)
+- [New seeds, sorted by how they fail](experiments/new-seeds.md)
 
 **Unfinished**
 

@@ -27,7 +27,6 @@
 - `mount-brings-a-set-back`: A running mount undoes a restore to before a set was added. If the whole volume is taken back to before `volume add-set`, a mount that still runs tells the servers of that set again. They then wait for it, and every change gives `EROFS` until `sixfold heal --admit`. [Why](../journal/bugs/restores/mount-undoes-a-restore-to-before-a-set.md).
 - `mount-refuses-sound-set`: A mount can refuse a set that has all its writes. If two disks go back by a moment, a mount that had just written gives `EIO` on that set, even if its write has survived. [The cause](../journal/bugs/restores/mounts-read-older-bytes.md).
 - `moved-folder-fails-with-the-roots-set`: A moved working directory gives `EIO` while a set above it is down. If another machine moves a working directory while a set with one of the directories above it is down, calls in it give `EIO` until that set is back.
-- `needless-mend`: After an outage, a sound set can check all its names, and give `EIO` meanwhile. If a move across sets is cut short, and its mount makes another before the first is cleared away, the set cannot tell that from a restore, and has its names mended. Mounts get `EIO` during that only if the sets have just reconnected. About one in 2,000 simulated runs has such a mend. [The cause](../journal/unfinished/snapshots.md#the-needless-mend).
 - `new-owner-refused`: A file's new owner gets `EPERM` through an older `O_PATH` descriptor. After another machine's `chown`, the new owner cannot change the mode or group through an `O_PATH` descriptor from before. [The cause](../journal/bugs/mount/new-owner-refused.md).
 - `old-path-is-interrupted`: The old path of a moved directory that has mounts beneath it can give `EINTR`. If a mount has yet to follow another machine's move of a directory, as after a pause, a call on the old path gets `EINTR` in place of `ENOENT`. That takes a mount beneath the directory, or a `/proc` that takes 0.5 s to search. [The cause](../journal/bugs/mount/two-builds-of-one-kernel.md).
 - `open-unlinked-file-goes`: A machine that is silent for 7 s loses the nameless files that it has open. The servers take a machine that has been silent for 7 s for dead, and delete the files without names that only it has open. They then give `ESTALE`, also on a `hard` mount.
@@ -65,7 +64,7 @@
 - `link-holds-a-turn`: A link to a set that is down can hold up a truncation, and so its file's appends. That takes a link that begins just after the truncation has begun its turn. [The report](../journal/bugs/checks/reported-and-not-yet-tested.md). It has no test yet.
 - `lost-home-leaves-no-slack`: On busy cores, a call can take just over 1 s when a server loses power. A lost server's work moves after 0.64 s. That leaves too little of the promised second for a rename on a machine that is short of processors. [The attempt](../journal/bugs/log/lost-home-leaves-no-slack.md).
 - `missed-peak`: Twelve servers do not keep up with a studio's peak. At [the peak](../docs/performance.md#a-studios-peak) of 600 mounts, 20,000 writes and 5,000 renames a second, a tenth of the calls go unserved, and waits grow for as long as the load lasts.
-- `name-waits-after-an-outage`: Just after a fault, a call on a name that a dead machine was changing can take a little over 1 s. Whoever first meets a dead mount's unfinished change of a name waits a whole second for it. Up to one in 100 simulated runs of crowds under faults has such a call. One took 3.2 s, and was not traced. [The cause](../journal/bugs/names/wait-begins-again.md).
+- `names-miss-their-budget`: A short-lived file in a busy directory takes a round trip more than was planned. To create, write and remove a file among forty mounts takes 8.7 round trips, where 7.9 were planned. A move takes 5.9, where 5.8 were. [The budgets](../journal/bugs/checks/weakened-tests.md).
 - `one-sets-outage-stops-all-renames`: On a `hard` mount, one waiting move holds up moves on sound sets. While a move between two folders waits out an outage on a `hard` mount, so do that machine's moves between folders of every other set. The kernel allows one such move at a time for each mount.
 - `restart-stalls-opening-a-binary`: Just after three servers have restarted, opening a program or library to write takes 5 s. While three servers of a set have run for under 7 s, as in a quick rolling restart, opening an executable ELF file to write waits for up to 5.5 s, although nobody runs it. [The cause](../journal/bugs/mount/restart-forgets-a-running-program.md).
 - `ring-append-stall`: With the option `io-uring`, hidden writes from mappings of each other's files can wait for seconds. If mounts with `io-uring` make [hidden](../docs/guarantees.md#hidden-callers) writes from mappings of each other's files, as through `io_uring`, calls on those files can take 5 s. Truncations make that more likely. [What we know](../journal/experiments/mixed-load.md#what-is-open).

@@ -4,6 +4,7 @@
 ## Behind a known issue or a limit
 
 - [Bugs that were reported, and have no test yet](reported-and-not-yet-tested.md)
+- [Tests that had been made to pass](weakened-tests.md)
 
 ## The others
 
@@ -21,3 +22,4 @@
 - [No test ran what the packages ship, and the histories timed no call](shipped-settings-were-untested.md)
 - [Tests that failed on a busy machine](tests-on-a-busy-machine.md)
 - [The simulator's checker left some histories undecided](undecided-histories.md)
+- [The simulator demanded reads of three fragments](unrepairable-loss.md)

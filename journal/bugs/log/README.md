@@ -25,6 +25,7 @@
 - [A long pause of a mount failed the calls that were under way](long-pause.md)
 - [A long write starves beside mappings](long-write-starves.md)
 - [A change that was never made gave `EIO` once its inode had gone](never-made-and-deleted.md)
+- [A broken connection turned a write's retry into `EIO`](one-question-about-a-receipt.md)
 - [Six cases that failed in the simulator](open-cases-of-the-simulator.md)
 - [A pause deleted an open file](pause-deletes-open-file.md)
 - [A short cut failed calls if the servers were named by host](reconnection-waits-for-a-name.md)

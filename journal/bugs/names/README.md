@@ -4,7 +4,6 @@
 ## Behind a known issue or a limit
 
 - [Making a name gave `ESTALE` beside another machine's moves](racing-names-refused.md)
-- [The wait for a dead mount's intent began again at each move of the lock](wait-begins-again.md)
 
 ## The others
 
@@ -27,6 +26,7 @@
 - [A listing hung while another set was read-only](listing-beside-read-only-set.md)
 - [Another set's outage failed a `mkdir`, and then its parent's listing](mkdir-picks-a-failing-set.md)
 - [A move into a very deep tree never ended](move-into-deep-tree.md)
+- [A call waited a second for an intent that was long dead](old-intent-is-waited-for.md)
 - [An `open` could succeed on a file that was deleted, or about to be](open-of-a-doomed-file.md)
 - [After an outage, each abandoned intent cost a second](patience-for-each-intent.md)
 - [A racing rename got the wrong error](racing-renames-wrong-errors.md)
@@ -36,3 +36,4 @@
 - [A slow `open` of a name that others keep replacing got `ESTALE`](slow-open-of-a-replaced-name.md)
 - [Readers aborted every attempt of a rename whose victim was in a slow set](slow-set-starves-a-rename.md)
 - [A `stat` depends on another set while a change of names is in doubt](stat-in-doubt.md)
+- [The wait for a dead mount's intent began again at each move of the lock](wait-begins-again.md)

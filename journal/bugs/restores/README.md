@@ -32,6 +32,7 @@
 - [A mend passed over disputed directories](mend-skips-disputed-names.md)
 - [A mend without room let files be deleted](mend-without-room.md)
 - [A mount refused a set whose disks had gone back in turn](mount-refuses-a-sound-set.md)
+- [A sound set was mended, and could stop for it](needless-mend.md)
 - [A sound set put its new inodes on one that was unsure](new-inodes-on-an-unsure-set.md)
 - [One old disk brings a removed directory back](old-disk-revives-an-inode.md)
 - [Four old disks, one at a time, bring deleted inodes back](old-disks-in-turn.md)

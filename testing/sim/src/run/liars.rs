@@ -47,16 +47,21 @@ impl Run {
 fn a_thiefs_false_disputes_among_its_other_forgeries_cost_no_call_and_no_data() {
     use sixfold_protocol::generation::{Disputes, Superblock};
 
-    super::check_calm_runs(12, |run| {
-        let role = Role::Server(sixfold_protocol::ServerId(0));
-        run.plan.scenario = Scenario::Attack(role);
-        run.set_up()?;
-        let lie = Superblock { disputes: Disputes { begun: 1, ended: 0 }, ..Superblock::default() };
-        run.world.attack_with(role, |thief, _| thief.greet_all_with(lie));
-        run.run_bursts()?;
-        run.check_progress()?;
-        run.check_healing()?;
-        assert!(run.world.tally.count("attack.disputes_given_up") > 0, "the lie has stopped nothing");
-        run.check_durability()
+    crate::harness::on_cases(12, |seed| {
+        let (role, mut rng) =
+            (Role::Server(sixfold_protocol::ServerId(0)), fastrand::Rng::with_seed(seed).fork());
+        let plan =
+            crate::plan::Plan { scenario: Scenario::Attack(role), ..crate::plan::Plan::draw(&mut rng) };
+        let report = Run::new(plan, rng, crate::Detail::Silent).follow_script(|run| {
+            run.set_up()?;
+            let lie = Superblock { disputes: Disputes { begun: 1, ended: 0 }, ..Superblock::default() };
+            run.world.attack_with(role, |thief, _| thief.greet_all_with(lie));
+            run.run_bursts()?;
+            run.check_progress()?;
+            run.check_healing()?;
+            run.check_durability()
+        });
+        assert!(report.tally.count("attack.disputes_given_up") > 0, "the lie has stopped nothing");
+        report.verdict
     });
 }

@@ -20,4 +20,8 @@ If it has begun a session with the voter's set in between, it resolves again fir
 **Tests.** `a_move_that_an_outage_has_failed_has_no_sound_set_mended` and `a_late_vote_of_a_dead_mount_has_no_sound_set_mended`. The model of audits has the new rule, and three planted bugs guard its parts.
 `a_set_that_is_reverted_to_the_middle_of_a_move_is_mended` now makes a change across the sets first, since the record would otherwise still be there, and the old name never show.
 
+**What the model showed.** A revert can come between the later receipt and its debt. For a driver, that debt goes with a deciding vote, for which new sessions wait already.
+Garbage collection's write has no such deadline. If it is held up for over 4.4 s just then, the old name shows until the next audit and its mend, as it did with the made-up debt.
+The model used to take the resolve and its debt for one step, and now lets no session begin between the receipt and the debt.
+
 **Cost,** by reasoning. A client keeps about one more slot for each pair of sets. A move across sets stores one reply fewer. To conclude a far record takes one more write, in the background.

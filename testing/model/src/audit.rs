@@ -10,7 +10,7 @@ use crate::search::{Model, Next, Promise, require};
 pub const MOVED_FILE_STAYS: Promise = "a file that has been moved is not deleted";
 /// The audit is all that can find this out.
 pub const LOSS_IS_FOUND: Promise = "a set that lacks a move passes no audit that began afterwards";
-/// Unless the second set was silent, or had yet to decide, when the session began.
+/// Unless the second set was silent when the session began, or a debt was still on its way there. A clock rules the latter out.
 pub const OLD_NAME_IS_HIDDEN: Promise = "a new session is not shown a name that has been moved away";
 
 /// The bounds of a search.
@@ -139,7 +139,7 @@ impl Audit {
     fn mount(&self, state: &State, next: &mut Next<State>) {
         let FirstSet { name, begun, awaits_mend, .. } = state.first;
         match state.hello {
-            None if state.is_decided => {
+            None if state.is_decided && state.is_vouched_for == state.is_forgotten => {
                 next.step(format_args!("a mount says hello"), |it| it.hello = Some(begun))
             }
             Some(then)

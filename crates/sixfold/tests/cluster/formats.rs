@@ -360,8 +360,11 @@ fn add_rare_rows(store: &mut Store) {
     let entry =
         LogEntry { version, prev: Version::ZERO, members: [None; 6], change, redundancy: Redundancy::None };
     let marks = [(SetId(1), Marks { timeline: 1, ..Marks::default() })].into();
+    let tombstone = |version| WalRecord::Whole(version, Metadata { life: Life::Gone, ..Metadata::default() });
     for (inode, record) in [
-        (gone, WalRecord::Whole(version, Metadata { life: Life::Gone, ..Metadata::default() })),
+        // A young tombstone gets its rows only if it changes.
+        (gone, tombstone(version)),
+        (gone, tombstone(Version { seq: 2, ..version })),
         (quarantined, WalRecord::Quarantine),
         (InodeId::VOLUME, WalRecord::Note(LedgerPage { marks, ..LedgerPage::default() })),
         (prepared, WalRecord::Accept(Arc::new(entry))),

@@ -50,7 +50,12 @@ impl Room {
     }
 
     pub(crate) fn expect_snapshot(&mut self, may_go: bool, now: Instant) {
-        self.snapshot_may_go_by = if may_go { now + FREED_WITHIN } else { now };
+        self.snapshot_may_go_by =
+            if sixfold_protocol::unless_planted!(may_go, "refuse-a-write-before-an-expiry", false) {
+                now + FREED_WITHIN
+            } else {
+                now
+            };
         self.note_change();
     }
 

@@ -49,7 +49,15 @@ async fn look(
     let (set, is_first) = (host.set(), is_first(client, host));
     let catalog = match is_first && client.is_writable(set) {
         true => snapshots::remind(client, set, unlisted).await?,
-        false if set == SetId(0) => snapshots::catalog(client).await?,
+        false
+            if sixfold_protocol::unless_planted!(
+                set == SetId(0),
+                "leave-the-schedule-to-the-first",
+                false
+            ) =>
+        {
+            snapshots::catalog(client).await?
+        }
         false => return Ok(()),
     };
     let patience = if is_first { Duration::ZERO } else { LOOK_EVERY * (1 + host.slot() as u32) };

@@ -589,8 +589,10 @@ impl Store {
 
     /// The room for new data on flash and drives together, and how much of the reserve is used beyond that. One of them is 0.
     pub fn balance(&self) -> (u64, u64) {
-        let (room, overdrawn) =
-            (self.flash_space().1 + self.drives.space().1, self.unclaimed().overdrawn_bytes());
+        let (room, overdrawn) = (
+            self.flash_space().1 + unless_planted!(self.drives.space().1, "expire-for-a-full-flash", 0),
+            self.unclaimed().overdrawn_bytes(),
+        );
         (room.saturating_sub(overdrawn), overdrawn.saturating_sub(room))
     }
 

@@ -8,6 +8,7 @@
 
 ## The others
 
+- [The test of the bench's pause failed when the set passed the server over too soon](a-pause-that-nobody-waits-for.md)
 - [A healthy home handed a busy log over for nothing](appends-miss-their-round.md)
 - [A test asked too late why a set waited](asked-too-late-why-a-set-waits.md)
 - [The simulator pruned as no leader does, and blamed the wrong call](bare-prune.md)

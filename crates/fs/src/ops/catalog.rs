@@ -79,7 +79,12 @@ impl Catalog {
 
     /// Whether the servers may delete a snapshot of their own accord, unless somebody is reading it.
     pub fn may_expire(&self, snapshot: &Snapshot) -> bool {
-        snapshot.is_scheduled && self.count_restores(snapshot.era) == 0
+        snapshot.is_scheduled
+            && sixfold_protocol::unless_planted!(
+                self.count_restores(snapshot.era) == 0,
+                "expire-under-a-restore",
+                true
+            )
     }
 
     fn count_restores(&self, era: Era) -> usize {

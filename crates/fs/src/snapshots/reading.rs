@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::snapshot::READING_TOLD_EVERY;
-use sixfold_protocol::{SetId, WRITE_QUORUM};
+use sixfold_protocol::{SetId, WRITE_QUORUM, unless_planted};
 
 use super::cut::{ask_until, tell_all};
 use crate::{Client, LogError, Result};
@@ -41,7 +41,14 @@ impl Readings {
         loop {
             let before = std::mem::replace(&mut refusals, client.refusals_for_room());
             if !has_ended || refusals > before {
-                tell_all(&client, KEEPERS.servers(), &Query::Reading(era, refusals > before));
+                tell_all(
+                    &client,
+                    KEEPERS.servers(),
+                    &Query::Reading(
+                        era,
+                        unless_planted!(refusals > before, "expire-after-a-refused-copy", false),
+                    ),
+                );
             }
             if has_ended {
                 return;
@@ -66,5 +73,5 @@ pub(super) async fn stays(client: &Client) -> Result<BTreeMap<Era, Duration>> {
             longest.entry(era).and_modify(|it| *it = stay.max(*it)).or_insert(stay);
         }
     }
-    Ok(longest)
+    Ok(unless_planted!(longest, "expire-under-a-reader", BTreeMap::new()))
 }

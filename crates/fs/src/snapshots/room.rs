@@ -13,7 +13,7 @@ use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::snapshot::{READING_PAUSES_AFTER, STAYS_AFTER_READING};
 use sixfold_protocol::timing::{FREED_WITHIN, ROOM_WAIT_MAX};
 use sixfold_protocol::warrant::Doubt;
-use sixfold_protocol::{FRAGMENT, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+use sixfold_protocol::{FRAGMENT, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM, unless_planted};
 
 use super::{Catalog, Snapshot, catalog, cut, expire, held_stripes, reading, tell, warrant};
 use crate::{Client, Result};
@@ -151,7 +151,7 @@ impl Short {
         };
         let mut short = Vec::from_iter(answers.into_iter().flatten().filter(is_short));
         short.sort_by_key(|it| i128::from(it.health.room_bytes) - i128::from(it.health.overdrawn_bytes));
-        short.into_iter().nth(SPARE_SERVERS)
+        short.into_iter().nth(unless_planted!(SPARE_SERVERS, "expire-for-one-server", 0))
     }
 
     async fn make_room(&self, client: &Client, listed: &Catalog, short_for: Duration) -> Result<Outlook> {
@@ -213,6 +213,6 @@ impl Short {
         let needed = self.health.room_bytes.max(self.health.overdrawn_bytes) / FRAGMENT as u64 + 1;
         held_stripes(client, self.server, first.era..last.era.next(), needed)
             .await
-            .is_some_and(|stripes| stripes >= needed)
+            .is_some_and(|stripes| unless_planted!(stripes >= needed, "expire-for-nothing", true))
     }
 }

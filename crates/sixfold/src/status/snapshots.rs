@@ -17,6 +17,8 @@ const NAMED_FOR_NANOS: i128 = 28 * 24 * 3600 * 1_000_000_000;
 pub(super) struct Snapshots {
     /// When the schedule took its last, if it has stopped.
     schedule_stopped_after: Option<String>,
+    /// Why the servers do not thin out the snapshots that are due for it.
+    thinning_stopped_because: Option<String>,
     deleted_for_room: Vec<Deleted>,
     /// Scheduled ones that stay, because a restore from them is not complete.
     being_restored: Vec<String>,
@@ -33,10 +35,15 @@ struct Deleted {
 
 impl Snapshots {
     pub(super) fn of(survey: &Survey) -> Self {
-        let found =
-            survey.briefly(async |client| Some((snapshots::catalog(&client).await.ok()?, client.wall())));
         let has_schedule = survey.volume().has_snapshot_schedule();
-        found.map(|(catalog, now)| Self::new(&catalog, has_schedule, now)).unwrap_or_default()
+        let found = survey.briefly(async move |client| {
+            let catalog = snapshots::catalog(&client).await.ok()?;
+            let doubt =
+                if catalog.surplus().is_empty() { None } else { snapshots::warrant(&client).await.err() };
+            let thinning_stopped_because = doubt.map(|doubt| doubt.to_string());
+            Some(Self { thinning_stopped_because, ..Self::new(&catalog, has_schedule, client.wall()) })
+        });
+        found.unwrap_or_default()
     }
 
     fn new(catalog: &Catalog, has_schedule: bool, now: WallTime) -> Self {
@@ -58,6 +65,7 @@ impl Snapshots {
                 .filter(|it| !catalog.may_expire(it))
                 .map(|it| it.name.clone())
                 .collect(),
+            thinning_stopped_because: None,
             stranded: catalog.stranded.len(),
         }
     }
@@ -79,6 +87,9 @@ impl fmt::Display for Snapshots {
             if let earlier @ 1.. = self.deleted_for_room.len() - 1 {
                 write!(f, ". So were {earlier} before it, which {} names", command("status --json"))?;
             }
+        }
+        if let Some(doubt) = &self.thinning_stopped_because {
+            write!(f, "\n  old snapshots are not deleted, because {doubt}")?;
         }
         if self.stranded > 0 {
             write!(f, "\n  {}", describe_stranded(self.stranded))?;

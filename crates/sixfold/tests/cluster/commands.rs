@@ -4,8 +4,10 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::support::{BASE_PORT, Cluster, Node, eventually, sixfold};
@@ -90,9 +92,30 @@ fn bench_starts_and_removes_a_cluster_of_its_own_and_counts_what_peak_costs_it()
 #[test]
 fn bench_pauses_a_server_under_its_load_and_tells_the_longest_call() {
     let place = Cluster::planned();
-    // In a volume of one set, some of the directories' calls must wait for the paused home's lease.
     let line = "bench rename --seconds 4 --clients 3 --sets 1 --fault pause --json --dir {}";
-    let report: Value = serde_json::from_str(&sixfold(line, &[&place.dir]).succeeded()).unwrap();
+    let servers = || {
+        let folders = fs::read_dir(&place.dir)
+            .unwrap()
+            .flat_map(|own| fs::read_dir(own.unwrap().path().join("server")));
+        let pid = |folder: fs::DirEntry| {
+            Pid::from_raw(fs::read_to_string(folder.path().join("pid")).ok()?.trim().parse().ok()?)
+        };
+        Vec::from_iter(folders.flatten().flatten().filter_map(pid))
+    };
+    let is_paused = |pid: &Pid| {
+        fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).is_ok_and(|it| it.contains(") T "))
+    };
+    let ran = thread::scope(|scope| {
+        let bench = scope.spawn(|| sixfold(line, &[&place.dir]));
+        eventually("the bench pauses a server", || servers().iter().any(is_paused));
+        // A set can pass one paused server over in under 200 ms. With a second, every change must wait.
+        let second = servers().into_iter().find(|pid| !is_paused(pid)).unwrap();
+        kill_process(second, Signal::STOP).unwrap();
+        thread::sleep(Duration::from_millis(500));
+        kill_process(second, Signal::CONT).unwrap();
+        bench.join().unwrap()
+    });
+    let report: Value = serde_json::from_str(&ran.succeeded()).unwrap();
     assert!(report["all"]["own_max_ms"].as_f64() > Some(200.0), "{report}");
     assert_eq!(place.dir.read_dir().unwrap().count(), 0);
 }

@@ -349,8 +349,8 @@ fn with_the_option_a_rings_writes_through_o_append_overwrite_none_that_its_mount
 fn with_the_option_a_rings_write_that_asks_to_append_overwrites_no_append_that_its_mount_has_missed() {
     if has_rings() {
         let cluster = four_bytes_with_rings();
-        let log = open_with(&cluster, 0);
-        after_a_missed_append(&cluster, 1, |_| Ring.write(&log, b"ring", 0, RWF_APPEND));
+        let log = open_with(&cluster, O_DIRECT);
+        after_a_missed_append(&cluster, 1, |_| LinkedRing.write(&log, b"ring", 0, RWF_APPEND));
         let bytes = fs::read_to_string(cluster.path(1, "file")).unwrap();
         assert!(bytes.starts_with("old.new."), "an append is overwritten: {bytes}");
     }

@@ -117,10 +117,16 @@ fn no_snapshot_goes_for_one_servers_trouble_and_the_volume_still_shows_its_room(
 #[test]
 fn no_snapshot_goes_while_every_flash_is_full_and_the_drives_have_room() {
     let mut scene = Scene::new(0, 1, 2);
-    (0..SET_SIZE).for_each(|server| scene.farm.world.drive(server).overfill());
-    scene.farm.pass(90 * SECOND);
-    (0..SET_SIZE).for_each(|server| scene.farm.world.drive(server).fix());
-    scene.farm.pass(10 * SECOND);
+    // Whatever the drives take is taken from the flash again. Its reserve stays, so that a deletion could be made.
+    let (mut free_bytes, mut full_for) = (1 << 20, 0);
+    while full_for < 200 {
+        (0..SET_SIZE).for_each(|server| scene.farm.world.drive(server).leave_only(free_bytes));
+        scene.farm.pass(300 * MILLISECOND);
+        match scene.farm.client(scene.admin).is_full(SetId(0)) {
+            true => full_for += 1,
+            false => free_bytes -= free_bytes / 8 + 1,
+        }
+    }
     assert_eq!(scene.left(), scene.eras);
 }
 

@@ -80,5 +80,6 @@
 - [A restored set let an old name overwrite a moved file](unsure-restore.md)
 - [After a power cut, `rm` and `mv` failed while another set was down](unsure-set.md)
 - [An upgrade stalled on what 0.2.0 had kept aside](upgrade-stalls-on-an-old-aside.md)
+- [After a restore, a replaced directory took its name back](victim-takes-the-name-back.md)
 - [Mounts read past a write that one server still had](write-kept-aside.md)
 - [Wrong folders on one set cost another its names](wrong-folders-cost-a-sound-set-its-names.md)

@@ -119,7 +119,15 @@ impl<'a> Attempt<'a> {
         let is_awaited = |(inode, edits): &(&InodeId, &Vec<Edit>)| {
             edits.iter().any(Edit::changes_stat) && self.intent(edits.to_vec()).shows_once_resolved(**inode)
         };
-        self.parts.iter().filter(is_awaited).map(|(inode, _)| *inode).collect()
+        let mut awaited = Vec::from_iter(self.parts.iter().filter(is_awaited).map(|(inode, _)| *inode));
+        // If the anchor's set is restored, such a pointer makes the move again. Its victim must not come back to take the name.
+        let is_far = |inode: &InodeId| inode.set() != self.directory().set();
+        let SetName { from, to, .. } = &self.transaction.target.1;
+        if to.is_some_and(|moved| awaited.contains(&moved.inode)) {
+            let victim = from.map(|it| it.inode).filter(|it| self.laid.contains(it) && !awaited.contains(it));
+            awaited.extend(victim.filter(is_far));
+        }
+        awaited
     }
 
     async fn show_across_sets(&mut self) -> Result<()> {

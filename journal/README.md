@@ -333,6 +333,14 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 
 - [Fuzzing the decoder, the servers and the log](experiments/fuzzing.md)
 
+## Samba and NFS
+
+[Its bugs](bugs/gateways/README.md)
+
+**Decisions**
+
+- [Gateways use the mount, and a handle is an inode's id](decisions/gateways.md)
+
 ## Commands, formats and upgrades
 
 [Its bugs](bugs/commands/README.md)
@@ -342,7 +350,6 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [Seeing from the mounts, evicting by lease, and checking a moving tree](decisions/seeing.md)
 - [Commands that check first, and can be run again](decisions/volume-changes.md)
 - [What `mount -o` means](decisions/mount-options.md)
-- [Gateways use the mount, and a handle is an inode's id](decisions/gateways.md)
 - [Formats that can change, and an index used through its public interface](decisions/formats.md)
 - [Format 10, and what a server does with an older store](decisions/old-stores.md)
 - [Levels: upgrades without a stop](decisions/levels.md)

@@ -17,6 +17,7 @@
 - `early-erofs`: A change of names right after an `EROFS` does not wait 5 s for the servers. While two servers refuse connections, a change of names that begins within 0.1 s of another's `EROFS` gets its own after 0.2 s, even if they are back a second later. [The cause](../journal/bugs/room/each-refusal-waits.md).
 - `false-enospc`: A full set can give `ENOSPC` just before its room comes back. For 0.7 s after another machine has closed a file without a name, a write [does not wait](../journal/bugs/room/late-room.md) for that room. Heavy random overwrites can also meet `ENOSPC` with [a few percent of the disk dead](../journal/bugs/room/reclaiming.md).
 - `fault-beside-a-hole`: A fault can get `SIGBUS` in a hole that its machine is just punching. A fault on a page of a hole can get `SIGBUS` between the mount's answer and the return of `fallocate`. Either the file is open with `O_RDWR`, and [no thread but the puncher has had a fault in it before](../journal/bugs/mount/store-after-copy-or-hole.md). Or another machine has written into the hole meanwhile, which usually takes [a mount that is silent for 7 s](../journal/bugs/mount/after-a-lost-page-lease.md#a-truncation-hung).
+- `gateway-handles-go-stale`: NFS handles of sealed files and of files in snapshots go stale. The handle of a file in a snapshot or a sealed tree gives `ESTALE` on another gateway, or once the kernel has dropped that file. [The cause](../journal/bugs/gateways/gateway-handles-go-stale.md).
 - `hidden-calls-refused`: Reads and writes through `io_uring` get `EOPNOTSUPP`, and so do most of those of other hidden callers. A mount refuses the [calls that it cannot see](../docs/guarantees.md#hidden-callers): reads and writes through `io_uring`, another hidden caller's writes, its reads unless `kernel.io_uring_disabled` is 2, and a hidden `ftruncate` to the size that the file has just had. After a cut or a pause, such a caller's reads can get `EAGAIN` and its locks `ENOLCK`. [The reasons](../journal/decisions/refusing-rings.md).
 - `hole-beside-a-mapping`: A hole is refused in a file that another thread on the machine has mapped and could store into. `fallocate` refuses to punch or zero a range with `EOPNOTSUPP` while this machine has the file open with `O_RDWR`, once another thread here has used it through a mapping, `sendfile` or `splice`. If that first happens during the call, the hole is made and the call gets `EINTR`. [Why](../journal/bugs/mount/store-after-copy-or-hole.md).
 - `lease-holders-read-is-refused`: A program that holds a write lease from `F_SETLEASE` can get `EPERM` from a read. A read of a file under a write lease from `F_SETLEASE` gets `EPERM` and breaks that lease, if it meets the turnstile. The first read after a start or a gap does. [The cause](../journal/bugs/mount/gaps-in-the-fence.md).
@@ -29,6 +30,9 @@
 - `moved-folder-fails-with-the-roots-set`: A moved working directory gives `EIO` while a set above it is down. If another machine moves a working directory while a set with one of the directories above it is down, calls in it give `EIO` until that set is back.
 - `needless-mend`: After an outage, a sound set can check all its names, and give `EIO` meanwhile. If a move across sets is cut short, and its mount makes another before the first is cleared away, the set cannot tell that from a restore, and has its names mended. Mounts get `EIO` during that only if the sets have just reconnected. About one in 2,000 simulated runs has such a mend. [The cause](../journal/unfinished/snapshots.md#the-needless-mend).
 - `new-owner-refused`: A file's new owner gets `EPERM` through an older `O_PATH` descriptor. After another machine's `chown`, the new owner cannot change the mode or group through an `O_PATH` descriptor from before. [The cause](../journal/bugs/mount/new-owner-refused.md).
+- `nfs-ignores-grants`: NFS refuses what only an access list grants. NFS refuses what only an access list grants. What a list denies to one user, it refuses to all but the owner. [The cause](../journal/bugs/gateways/nfs-ignores-grants.md).
+- `nfs-listing-fails`: A listing through NFS fails if another machine removes a name meanwhile. A listing through NFS gets `ENOENT` if another machine removes or renames one of its names just then. [The cause](../journal/bugs/gateways/nfs-listing-fails.md).
+- `nfs-shared-lock-refused`: NFS refuses shared locks if its gateway's mount is read-only. On a gateway whose mount or credential is read-only, a shared lock through NFS gets `EROFS`. [The cause](../journal/bugs/gateways/nfs-shared-lock-refused.md).
 - `old-path-is-interrupted`: The old path of a moved directory that has mounts beneath it can give `EINTR`. If a mount has yet to follow another machine's move of a directory, as after a pause, a call on the old path gets `EINTR` in place of `ENOENT`. That takes a mount beneath the directory, or a `/proc` that takes 0.5 s to search. [The cause](../journal/bugs/mount/two-builds-of-one-kernel.md).
 - `open-unlinked-file-goes`: A machine that is silent for 7 s loses the nameless files that it has open. The servers take a machine that has been silent for 7 s for dead, and delete the files without names that only it has open. They then give `ESTALE`, also on a `hard` mount.
 - `outage-fails-a-truncation-with-stores`: An outage of 4 s can fail an `ftruncate` of a file with unsaved stores, also on a `hard` mount. If a mapping of the file has unsaved stores, a truncation that waits for its servers gets `EIO` or `EINTR` once they have been silent for about 4 s. No store is lost by that. [The cause](../journal/bugs/mount/waiting-truncation-keeps-old-pages.md).
@@ -39,6 +43,9 @@
 - `readers-lock-fails-in-a-split-set`: While servers cannot reach each other, a read-only credential gets no lock, nor past a dead machine's. Only a server can commit such a credential's lock, or let the lock in its way lapse. While no server reaches four peers, its lock calls fail or go on waiting, although its mount reaches all six. [Why](../journal/bugs/file-locks/dead-lock-outlasts-a-split-of-servers.md).
 - `refusals-after-a-gap`: A copy or a lock from the end can be refused if its file grew while the mount was out of touch. If a file grows while this mount is cut off or paused, a `copy_file_range` from its old end gets `EAGAIN`, also on a `hard` mount. A lock from `SEEK_END` that reaches back further than the old size gets `EINVAL`. [The cause](../journal/bugs/mount/gaps-in-the-fence.md).
 - `salvage-fills-a-rejected-disk`: A salvage that fills a rejected disk waits for an operator. If a rejected store has no room for both its kept copy and the files of the other side, the salvage does not end, and its set serves nobody. The forecast does not work out whether the room will do. [Why](../journal/bugs/room/salvage-fills-a-rejected-disk.md).
+- `samba-leaves-a-flush-unanswered`: Samba does not answer a flush that has failed. If writes to a write-behind tree are lost, Samba gives no answer to the client's flush, in place of an error. [The cause](../journal/bugs/gateways/samba-leaves-a-flush-unanswered.md). It has no test yet.
+- `samba-misses-a-replaced-name`: Samba can fail to open a name that another machine is replacing. An open through Samba can get `OBJECT_NAME_NOT_FOUND` while another machine renames a file onto that name. [The cause](../journal/bugs/gateways/samba-misses-a-replaced-name.md).
+- `samba-reader-stops-all`: With a `read-only` credential, one ousted SMB reader stops all Samba's users. On a gateway with a `read-only` credential, all Samba's users get errors when a writer ousts one's lock. [The cause](../journal/bugs/gateways/samba-reader-stops-all.md). It has no test yet.
 - `slow-buffer`: A write ends short if its buffer takes over 5 s to fault in. A write of over 256 pages of memory ends short, at a stripe's edge, if a later part of its buffer takes over 5 s to fault in. It gets `EINTR` if that leaves no byte. While 512 such faults are waiting, others' long writes get `EINTR` too, and so do reads on a machine with mappings to store into. [Why](../journal/bugs/mount/plain-calls-taken-for-hidden.md).
 - `sound-set-needs-operator`: A disk that has gone back twice may need an operator, within the fault budget. If a disk goes back by a moment, and is restored to its lost state after three peers have been rebuilt, its server waits for an operator. So does a set if three disks go back in turn while the only peer that had heard them is away. [Why](../journal/decisions/diverged-stores.md#what-is-left).
 - `spent-reserve`: With one disk full and another server down, deleting gives `ENOSPC`. If another program fills one disk of a set, and a second server is down or as full, deletions get `ENOSPC` like all other changes.

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use serde::Deserialize;
 
-use crate::inode::Attrs;
+use crate::Rights;
+use crate::inode::{Attrs, Kind};
 
 /// The most users and groups that one list names. With its four other entries, it then fills the 4 KiB that FUSE reads.
 pub const NAMED_MAX: usize = 507;
@@ -84,6 +85,25 @@ pub struct Access {
 }
 
 impl Access {
+    /// The mode, less each right that the list denies to anybody whom the mode alone would give it. It is for those who know no lists.
+    pub fn safe_mode(&self) -> u16 {
+        let Attrs { mode, uid, gid, .. } = self.attrs;
+        let Some(Grants { own_group, users, groups }) = self.lists.grants.as_deref() else { return mode };
+        let common = |entries: &[(u32, u16)], own| {
+            entries.iter().filter(|(id, _)| *id != own).fold(7, |all, (_, bits)| all & bits & mode >> 3)
+        };
+        // A named user may be in the inode's group or not. A named group takes nothing from the members of that.
+        let named = common(users, uid);
+        mode & (!0o77 | (own_group & named) << 3 | named & common(groups, gid))
+    }
+
+    /// Whether the mode alone would give somebody one of these rights, or the right to search a directory, against the list.
+    pub fn mode_overstates(&self, rights: Rights) -> bool {
+        let rights = if self.attrs.kind == Kind::Directory { rights | Rights::EXECUTE } else { rights };
+        let excess = self.attrs.mode & !self.safe_mode();
+        rights.meet(excess | excess >> 3)
+    }
+
     /// One list as programs see it. An access list that says no more than the mode counts as none.
     pub fn list(&self, kind: ListKind) -> Option<AccessList> {
         match kind {
@@ -92,5 +112,27 @@ impl Access {
             }
             ListKind::Default => self.lists.default.clone(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_protocol::WallTime;
+
+    use super::*;
+
+    #[test]
+    fn a_safe_mode_gives_nobody_more_than_the_list() {
+        let safe = |mode, own_group, users: &[_], groups: &[_]| {
+            let grants = Some(Grants { own_group, users: users.into(), groups: groups.into() }.into());
+            let attrs = Attrs { uid: 1, gid: 1, ..Attrs::new(Kind::File, mode, WallTime(0)) };
+            Access { attrs, lists: Lists { grants, ..Lists::default() } }.safe_mode()
+        };
+        assert_eq!(safe(0o2774, 4, &[(1, 0)], &[(1, 0)]), 0o2744);
+        assert_eq!(safe(0o664, 6, &[(2, 0)], &[]), 0o600);
+        assert_eq!(safe(0o666, 6, &[(2, 4), (3, 6)], &[]), 0o644);
+        assert_eq!(safe(0o664, 6, &[], &[(2, 0)]), 0o660);
+        assert_eq!(safe(0o646, 6, &[(2, 6)], &[]), 0o644);
+        assert_eq!(safe(0o660, 0, &[(2, 6)], &[(2, 6)]), 0o600);
     }
 }

@@ -35,6 +35,11 @@ impl Rights {
     /// To run a file, or look a name up in a directory.
     pub const EXECUTE: Self = Self(1);
 
+    /// Whether any of them is among the last three `bits`.
+    pub(crate) fn meet(self, bits: u16) -> bool {
+        bits & self.0 != 0
+    }
+
     fn are_in(self, bits: u16) -> bool {
         bits & self.0 == self.0
     }

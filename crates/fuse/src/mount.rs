@@ -36,6 +36,7 @@ pub(crate) struct Mount {
     pub(crate) turnstile: Arc<Turnstile>,
     pub(crate) squashes_root: bool,
     pub(crate) serves_hidden_calls: bool,
+    pub(crate) is_gateway: bool,
     pub(crate) is_read_only: bool,
     pub(crate) orders: crate::orders::Running,
     /// When every file lock was last seen to stand.
@@ -46,6 +47,7 @@ pub(crate) struct Mount {
 
     // Names, and calls that come in pieces.
     pub(crate) tree: Arc<KernelTree>,
+    pub(crate) looks: crate::gateways::Looks,
     pub(crate) moves_being_announced: AtomicUsize,
     pub(crate) long_writes: LongWrites,
     pub(crate) spliced_copies: SplicedCopies,
@@ -69,7 +71,7 @@ impl Mount {
         kernel: Arc<dyn Kernel>,
         meter: Meter,
         will: LastWill,
-        Options { top, squashes_root, serves_hidden_calls, read_only, .. }: Options,
+        Options { top, squashes_root, serves_hidden_calls, is_gateway, read_only, .. }: Options,
     ) -> Arc<Self> {
         let client = client.fenced().with_pass(sixfold_fs::ops::Pass::Plain);
         let proc = ProcReaders::new(client.clone(), kernel.clone());
@@ -86,6 +88,7 @@ impl Mount {
             exits: Default::default(),
 
             tree,
+            looks: Default::default(),
             moves_being_announced: AtomicUsize::new(0),
             long_writes: LongWrites::default(),
             spliced_copies: SplicedCopies::default(),
@@ -102,6 +105,7 @@ impl Mount {
             will,
             squashes_root,
             serves_hidden_calls,
+            is_gateway,
             is_read_only: read_only,
             orders: Default::default(),
             locks_stood_at: Mutex::default(),

@@ -25,6 +25,8 @@ pub struct Options {
     pub machine: String,
     /// Have calls wait through any outage.
     pub hard: bool,
+    /// Refuse what Samba and NFS-Ganesha would get wrong.
+    pub is_gateway: bool,
     /// The servers run on copies. These have the live volume's id, but share no file lock with it.
     pub is_backup: bool,
 }

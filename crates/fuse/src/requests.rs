@@ -164,7 +164,7 @@ impl Filesystem for Requests {
 
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         if is_frozen(ino) {
-            return self.getattr_frozen(ino, reply);
+            return self.getattr_frozen(request, ino, reply);
         }
         if self.mount.kernel.is_keeper(request.pid()) {
             return self.on_inode("stat", request, ino, reply, |inode| ready(self.mount.keepers_reply(inode, ino)));
@@ -174,6 +174,8 @@ impl Filesystem for Requests {
             let (mount, caller) = (self.mount.clone(), Requester::of(request));
             async move {
                 let attr = mount.clone().stat(inode, ino, caller, handle.is_some()).await?;
+                mount.note_stat(inode, ino, caller);
+                let attr = mount.show_mode(inode, attr, caller).await?;
                 mount.squash_check(inode, attrs::kind(attr.kind), caller).await.map(|()| attr)
             }
         };

@@ -129,9 +129,11 @@ impl Mount {
     }
 
     /// The kernel knows nothing of squashing. So where root is squashed, it may keep only what is open to all.
-    fn may_skip_checks(&self, Access { attrs, lists }: &Access) -> bool {
+    /// A gateway shows root another mode than others, if a list takes a right away.
+    fn may_skip_checks(&self, access @ Access { attrs, lists }: &Access) -> bool {
         let rights = OTHERS_READ | if attrs.kind == Kind::Directory { OTHERS_SEARCH } else { 0 };
-        !self.squashes_root || attrs.mode & rights == rights && lists.grants.is_none()
+        (!self.squashes_root || attrs.mode & rights == rights && lists.grants.is_none())
+            && (!self.is_gateway || access.safe_mode() == attrs.mode)
     }
 
     /// The reply to a `GETATTR` of a usual node that was known to be sealed before the request came. `attr` is the usual answer.

@@ -231,12 +231,14 @@ impl Dispatcher {
         self.serve_frozen("lookup", request, reply, |mount| mount.lookup_frozen(dir, bytes(name), caller));
     }
 
-    pub(crate) fn getattr_frozen(&self, number: INodeNo, reply: ReplyAttr) {
+    pub(crate) fn getattr_frozen(&self, request: &Request, number: INodeNo, reply: ReplyAttr) {
         match self.mount.snapshots.node(number) {
             _ if number == FOLDER => reply.succeed(folder_attr()),
             Ok(Node { era: None, inode, access, .. }) => {
                 Timed(reply).succeed((file_attr(inode, &access.attrs), FOR_GOOD))
             }
+            Ok(Node { access, .. }) if self.mount.sees_safe_modes(Requester::of(request)) => reply
+                .succeed(file_attr(InodeId(number.0), &Attrs { mode: access.safe_mode(), ..access.attrs })),
             Ok(node) => reply.succeed(file_attr(InodeId(number.0), &node.access.attrs)),
             Err(failure) => reply.fail(failure.errno()),
         }
@@ -268,9 +270,10 @@ impl Dispatcher {
         let (caller, rights) = (Requester::of(request), rights_to_open(flags));
         self.serve_frozen("open", request, reply, async move |mount| {
             if rights != Rights::READ && rights != Rights::EXECUTE {
-                return Err(mount.snapshots.refusal(number).into());
+                return Err(mount.refusal_to_write(mount.snapshots.refusal(number), caller).await.into());
             }
             if number != FOLDER {
+                mount.check_handles_mode(&mount.snapshots.node(number)?.access, rights, caller).await?;
                 let hold = match mount.allowed(number, caller, rights).await? {
                     Node { era: Some(era), .. } => {
                         Hold::Snapshot { _reading: mount.snapshots.reader.hold(era) }

@@ -102,6 +102,11 @@ pub(crate) struct Args {
     // better served by an error than by a window that hangs. Turn it on for render nodes. See journal/decisions/hard-mounts.md.
     #[arg(long)]
     hard: bool,
+    /// For a machine that runs Samba or NFS-Ganesha. Refuse what those would get wrong, as the manual's page on gateways says.
+    // Gains that NFS can serve files with access lists, and that Samba replaces and deletes nothing by mistake. Off because root then
+    // sees narrower modes, and a rename can be refused. Turn it on for a gateway's mount. See journal/decisions/gateways.md.
+    #[arg(long)]
+    gateway: bool,
     /// For how long to keep trying before mounting, if too few servers answer [default: 60, or for ever with --hard].
     #[arg(long, value_name = "SECONDS", env = PATIENCE_VARIABLE)]
     wait_for_servers: Option<u32>,
@@ -191,6 +196,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         machine: args.machine.clone().unwrap_or_default(),
         is_backup: args.opened_backup,
         hard: args.hard,
+        is_gateway: args.gateway,
     };
     // `fuser` frees a buffer of 16 MiB after its handshake, and then asks for another, zeroed. If the allocator still had
     // the first, it would write those zeroes itself, and all 16 MiB would stay resident.

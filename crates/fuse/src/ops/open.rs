@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fuser::{FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
+use fuser::{Errno, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::{Error, Rights};
 use sixfold_protocol::InodeId;
@@ -55,7 +55,10 @@ impl Mount {
         }
         // This keeps the file while the checks take their time. After `ESTALE`, the kernel looks the name up again.
         let _open = self.client.open_found(inode, self.tree.age_of_lookup(caller.thread, node)).await?;
-        let attrs = self.check_open(inode, flags, caller).await?;
+        let attrs = match self.check_open(inode, flags, caller).await {
+            Err(Error::Sealed) => return Err(self.refusal_to_write(Errno::EPERM, caller).await.into()),
+            checked => checked?,
+        };
         let _claim = self.claim(inode, &attrs, claim_of(flags)).await?;
         let mut following = self.follow_open(inode, node, flags);
         self.catch_up_size(inode, node).await?;
@@ -75,6 +78,7 @@ impl Mount {
     ) -> sixfold_fs::Result<Attrs> {
         let access = self.client.access(inode).await?;
         self.act(caller, async |client| client.check_access(inode, &access, rights_to_open(flags))).await?;
+        self.check_handles_mode(&access, rights_to_open(flags), caller).await?;
         Ok(access.attrs)
     }
 

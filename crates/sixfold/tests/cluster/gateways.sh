@@ -3,9 +3,10 @@
 #
 # This is the first process of namespaces of its own, so nothing outlives it or reaches the machine's network or settings.
 #
-# Usage: gateways.sh GUIDE SECTION MOUNT OTHER-MOUNT
+# Usage: gateways.sh GUIDE SECTION MOUNT OTHER-MOUNT [CASE], where a case is a function of gateways/cases.py
 set -euo pipefail
-guide=$1 section=$2 mount=$3 other=$4
+guide=$1 section=$2 mount=$3 other=$4 case=${5-}
+cases=$(realpath "$(dirname "$0")")/gateways/cases.py
 export PATH=/usr/sbin:/usr/bin
 
 ip link set lo up
@@ -18,17 +19,22 @@ done
 mount -t tmpfs tmpfs /mnt
 mkdir -p /mnt/{studio,local} /run/{samba,ganesha}
 mount --bind "$mount" /mnt/studio
-chmod 777 /mnt/studio
+chmod 777 "$other"
 cd /mnt/local
 head -c 9000000 /dev/urandom >plate
 trap 'tail -n 20 /var/log/samba/log.* /var/log/ganesha.log >&2' ERR
 
 apt-get() { :; }
-smbpasswd() { useradd --no-create-home "$2" && printf 'secret\nsecret\n' | command smbpasswd -s "$@"; }
+smbpasswd() { { id "$2" || useradd --no-create-home "$2"; } && printf 'secret\nsecret\n' | command smbpasswd -s "$@"; }
 systemctl() {
   case $2 in
   smbd) smbd --daemon ;;
-  nfs-ganesha) ganesha.nfsd -F -L /var/log/ganesha.log -f /etc/ganesha/ganesha.conf & ;;
+  nfs-ganesha)
+    # shellcheck source=/dev/null
+    . /etc/default/nfs-ganesha
+    # As in its unit, a shell expands what the variable holds.
+    bash -c "exec ganesha.nfsd -F -L /var/log/ganesha.log -f /etc/ganesha/ganesha.conf -p /run/ganesha/pid ${EPOCH-}" &
+    ;;
   esac
 }
 follow_guide() { eval "$(sed -n "/^## $section/,/^\`\`\`$/p" "$guide" | sed '1,/^```sh/d; $d')"; }
@@ -61,7 +67,7 @@ use_samba() {
 use_ganesha() {
   rpcbind
   follow_guide
-  local share=nfs://192.0.2.1/mnt/studio
+  local ganesha=$! share=nfs://192.0.2.1/mnt/studio
   await nfs-ls $share
   mkdir -m 777 "$other/shot"
   nfs-cp plate "$share/shot/plate?uid=1000"
@@ -80,8 +86,8 @@ use_ganesha() {
   nfs-cat "$share/shot/late" >pipe &
   exec 3<pipe
   dd bs=4096 count=1 status=none of=copy <&3
-  kill -KILL %ganesha
-  wait %ganesha || true
+  kill -KILL "$ganesha"
+  wait "$ganesha" || true
   umount /mnt/studio
   mount --bind "$other" /mnt/studio
   systemctl restart nfs-ganesha
@@ -90,4 +96,12 @@ use_ganesha() {
   cmp plate copy
 }
 
-if [ "$section" = Samba ]; then use_samba; else use_ganesha; fi
+if [ -n "$case" ]; then
+  export guide section
+  export -f apt-get smbpasswd systemctl follow_guide
+  python3 -B "$cases" "$case" "$other"
+elif [ "$section" = Samba ]; then
+  use_samba
+else
+  use_ganesha
+fi

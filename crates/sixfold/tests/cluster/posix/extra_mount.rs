@@ -10,13 +10,13 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::support::{Cluster, PROGRAM};
 
 /// It must be dropped before its cluster.
-pub(super) struct ExtraMount {
-    pub(super) path: PathBuf,
+pub(crate) struct ExtraMount {
+    pub(crate) path: PathBuf,
     process: Child,
 }
 
 impl ExtraMount {
-    pub(super) fn start(cluster: &Cluster, options: &[&str]) -> Self {
+    pub(crate) fn start(cluster: &Cluster, options: &[&str]) -> Self {
         Self::by(Command::new(PROGRAM), cluster, options)
     }
 
@@ -30,6 +30,16 @@ impl ExtraMount {
         BufReader::new(mount.process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
         assert!(line.starts_with("Mounted"), "the mount has failed");
         mount
+    }
+
+    pub(crate) fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+    }
+
+    /// Whether all its threads have stopped.
+    pub(crate) fn is_stopped(&self) -> bool {
+        let mut threads = fs::read_dir(format!("/proc/{}/task", self.process.id())).unwrap().flatten();
+        threads.all(|it| fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T ")))
     }
 
     pub(super) fn kill(mut self) {

@@ -12,7 +12,7 @@ mod deadlocks;
 mod directories;
 pub(crate) mod edits;
 mod exerciser;
-mod extra_mount;
+pub(crate) mod extra_mount;
 mod file_locks;
 mod guarded_mappings;
 mod halts;

@@ -42,6 +42,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [Checking the protocol's rules, state by state](experiments/model-check.md)
 - [A home's requests in waves](experiments/waves.md)
 - [Where a hot call waits](experiments/where-hot-calls-wait.md)
+- [New seeds, sorted by how they fail](experiments/new-seeds.md)
 
 **Unfinished**
 
@@ -241,6 +242,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [A server is the process that its peers reach](decisions/second-claimants.md)
 - [In doubt, a set stops and keeps everything](decisions/stopping-in-doubt.md)
 - [Empty and old data folders on several servers](decisions/wrong-folders.md)
+- [One warrant grants the right to destroy](decisions/warrants.md)
 
 **Experiments**
 

@@ -222,7 +222,11 @@ impl Set {
         let exhausted = self.servers_that(|health| health.space.exhausted);
         let hoarding = self.servers_that(|it| it.is_full() && it.quarantined > 0);
         Some(if let Some(crowded) = crowded {
-            format!("make room by moving {crowded} to another disk, or by removing what you can do without.")
+            let has_drives = !self.servers_that(|it| it.is_full() && !it.drives.is_empty()).is_empty();
+            let first = if has_drives { " Copy the drives first, or its large files are lost." } else { "" };
+            format!(
+                "make room by moving {crowded} to another disk, or by removing what you can do without.{first}"
+            )
         } else if !exhausted.is_empty() && hoarding.is_empty() {
             format!(
                 "remove whatever else fills the disk of {}, where not even a deletion fits.",
@@ -605,7 +609,12 @@ mod tests {
         (exhausted.space.total_bytes, exhausted.space.exhausted) = (1 << 40, true);
         let cut_off = Health { unreached: [3, 4, 5].map(ServerId).into(), ..Health::default() };
         for (count, odd, expected, words) in [
-            (1, Health { quarantined: 1, forgotten: 1, ..exhausted.clone() }, Condition::Full, "--give-up"),
+            (
+                1,
+                Health { quarantined: 1, forgotten: 1, ..exhausted.clone() },
+                Condition::Degraded,
+                "--give-up",
+            ),
             (2, exhausted, Condition::ReadOnly, "not even a deletion"),
             (2, Health { admission: Admission::Suspect, ..sound.clone() }, Condition::ReadOnly, "older than"),
             (3, cut_off, Condition::Unavailable, "links from server 0 to servers 3, 4, 5"),

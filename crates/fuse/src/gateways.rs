@@ -5,6 +5,7 @@
 
 use std::hash::Hash;
 use std::mem::take;
+use std::sync::Arc;
 
 use fuser::{Errno, FileAttr, INodeNo};
 use parking_lot::Mutex;
@@ -24,6 +25,8 @@ use crate::quirks::Syscall;
 const LOOKS_KEPT: usize = 1 << 14;
 /// Between its look at a file and its change, Samba looks at a rename's target and at their resource forks.
 const FILES_KEPT: usize = 8;
+/// A file that has been moved aside may since have been found there.
+const NAMES_KEPT: usize = 4;
 
 /// What the threads on a gateway have last seen. Ganesha looks as root, and acts in any of its threads, so root's looks do not count.
 #[derive(Default)]
@@ -31,8 +34,10 @@ pub(crate) struct Looks {
     /// The names that a thread has looked for in vain, and has not met since.
     misses: Recent<(u32, InodeId, Name), ()>,
     /// The files whose attributes it has read, with the names by which those were reached. The newest is last.
-    files: Recent<u32, Vec<(InodeId, Place)>>,
+    files: Recent<u32, Vec<SeenFile>>,
 }
+
+type SeenFile = (InodeId, Arc<[Place]>);
 
 /// A map that forgets its older half when the newer is full.
 struct Recent<K, V>(Mutex<[HashMap<K, V>; 2]>);
@@ -126,7 +131,13 @@ impl Mount {
     /// Must follow whatever gives a node a name.
     pub(crate) fn note_last_name(&self, node: INodeNo, place: &Place) {
         if self.is_gateway {
-            self.nodes.with(node, |record| record.last_name = Some(Box::new(place.clone())));
+            self.nodes.with(node, |record| {
+                let known = record.last_names.as_deref().unwrap_or_default();
+                if !known.contains(place) {
+                    record.last_names =
+                        Some([place].into_iter().chain(known).take(NAMES_KEPT).cloned().collect());
+                }
+            });
         }
     }
 
@@ -138,7 +149,7 @@ impl Mount {
         let mut files = self.looks.files.remove(&caller.thread).unwrap_or_default();
         if caller.uid != 0 {
             files.retain(|(known, _)| *known != inode);
-            files.extend(self.nodes.with(node, |it| Some((inode, *it.last_name.clone()?))).flatten());
+            files.extend(self.nodes.with(node, |it| Some((inode, it.last_names.clone()?))).flatten());
             files.drain(..files.len().saturating_sub(FILES_KEPT));
             self.looks.files.insert(caller.thread, files);
         }
@@ -160,7 +171,7 @@ impl Mount {
         let (mut seen, node) =
             (files.get(&thread).unwrap_or_default(), self.tree.file_found_at(thread, from));
         let is_successor = node.map(|node| self.nodes.inode(node)).is_some_and(|found| {
-            let meant = seen.iter().rfind(|(inode, place)| *inode == found || place == from);
+            let meant = seen.iter().rfind(|(inode, names)| *inode == found || names.contains(from));
             meant.is_some_and(|(inode, _)| *inode != found)
         });
         let miss = to.map(|to| (thread, to.dir, to.name.clone()));
@@ -170,7 +181,7 @@ impl Mount {
         };
         // After `ESTALE` the kernel repeats the call.
         if !result.as_ref().is_err_and(|failure| failure.errno() == Errno::ESTALE) {
-            seen.retain(|(_, place)| place != from && Some(place) != to);
+            seen.retain(|(_, names)| !names.iter().any(|name| name == from || Some(name) == to));
             files.insert(thread, seen);
             miss.and_then(|miss| misses.remove(&miss));
         }

@@ -56,8 +56,8 @@ pub(crate) struct NodeRecord {
 
     /// The highest that any read has found.
     pub(crate) seal: Seal,
-    /// The name by which the kernel has last reached it. Only a gateway keeps this.
-    pub(crate) last_name: Option<Box<crate::ops::Place>>,
+    /// The last names by which the kernel has reached it. Only a gateway keeps them.
+    pub(crate) last_names: Option<Arc<[crate::ops::Place]>>,
     /// Absent while the node is idle.
     pub(crate) pages: Option<Arc<Pages>>,
     /// Absent until the first reply with attributes.
@@ -76,7 +76,7 @@ impl NodeRecord {
             ctime: None,
             link: None,
             seal: Seal::None,
-            last_name: None,
+            last_names: None,
             pages: None,
             copy: None,
         }

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 use std::thread;
@@ -185,18 +185,16 @@ fn a_gateway_that_has_been_shut_out_carries_out_no_old_call() {
     cluster.tool("credential issue gateway1").succeeded();
     let old =
         mount_by_the_guide(&cluster, &["--credential", cluster.credential("gateway1").to_str().unwrap()]);
-    let file = File::create(old.path.join("file")).unwrap();
     old.signal(Signal::STOP);
     eventually("the mount has stopped", || old.is_stopped());
-    thread::scope(|scope| {
-        let write = scope.spawn(|| file.write_all_at(b"older", 0));
-        let fenced = cluster.tool(&in_the_guide("sixfold ", " && sleep"));
-        let saved = fs::write(cluster.path(0, "file"), "newer");
-        old.signal(Signal::CONT);
-        fenced.succeeded();
-        saved.unwrap();
-        write.join().unwrap().unwrap_err();
-    });
+    let mut write =
+        Command::new("sh").args(["-c", r#"echo older >"$0""#]).arg(old.path.join("file")).spawn().unwrap();
+    let fenced = cluster.tool(&in_the_guide("sixfold ", " && sleep"));
+    let saved = fs::write(cluster.path(0, "file"), "newer");
+    old.signal(Signal::CONT);
+    assert!(!write.wait().unwrap().success());
+    fenced.succeeded();
+    saved.unwrap();
     assert_eq!(fs::read_to_string(cluster.path(0, "file")).unwrap(), "newer");
 }
 

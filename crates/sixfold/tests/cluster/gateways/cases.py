@@ -334,15 +334,17 @@ def samba_opens():
 
 
 def samba_listing():
-    for number in range(300):
+    for number in range(600):
         put(f"shot/{number}")
     alice = connect()
     alice.settimeout(60_000)
-    with (HERE / "lock").open() as lock, contextlib.suppress(NTSTATUSError):
-        fcntl.lockf(lock, fcntl.LOCK_SH)
-        put("ready")
-        for _ in range(100):
-            assert len(alice.list("shot")) == 300, "the listing is short"
+    with (HERE / "lock").open("r+") as lock, contextlib.suppress(NTSTATUSError):
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        alice.list("shot")
+        subprocess.Popen(["sh", "-c", f"sleep 0.2; touch {OTHER}/ready"])
+        until = time.monotonic() + 10
+        while time.monotonic() < until:
+            assert len(alice.list("shot")) == 600, "the listing is short"
 
 
 if __name__ == "__main__":

@@ -141,7 +141,7 @@ fn run_case(cluster: &Cluster, mount: &Path, section: &str, case: &str) -> Ran {
 
 fn try_case(section: &str, case: &str) {
     if may_switch_user() {
-        let cluster = Cluster::up("--sets 1 --mounts 1");
+        let cluster = Cluster::in_memory("--sets 1 --mounts 1");
         run_case(&cluster, &mount_by_the_guide(&cluster, &[]).path, section, case).succeeded();
     }
 }
@@ -151,7 +151,7 @@ fn try_nfs_with_a_snapshot(name: &str, is_gateway: bool) {
     if !may_switch_user() {
         return;
     }
-    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let cluster = Cluster::in_memory("--sets 1 --mounts 1");
     let mount = if is_gateway { mount_by_the_guide(&cluster, &[]) } else { ExtraMount::start(&cluster, &[]) };
     let script = "mkdir live live/closed; cd live; echo text | tee open denied read-only closed/file; chmod 666 open denied read-only
         setfacl -m user:2002:- denied closed; setfacl -m user:2002:r read-only; chown 2001:2001 *; cp -a ../live ../sealed; $0 seal ../sealed";
@@ -181,7 +181,7 @@ fn a_gateway_that_has_been_shut_out_carries_out_no_old_call() {
     if !may_switch_user() {
         return;
     }
-    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let cluster = Cluster::in_memory("--sets 1 --mounts 1");
     cluster.tool("credential issue gateway1").succeeded();
     let old =
         mount_by_the_guide(&cluster, &["--credential", cluster.credential("gateway1").to_str().unwrap()]);
@@ -288,7 +288,7 @@ fn a_listing_through_samba_is_whole_or_fails_when_a_lock_is_lost() {
     if !may_switch_user() {
         return;
     }
-    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let cluster = Cluster::in_memory("--sets 1 --mounts 1");
     let (mount, lock) = (mount_by_the_guide(&cluster, &[]), File::create(cluster.path(0, "lock")).unwrap());
     thread::scope(|scope| {
         let ran = scope.spawn(|| run_case(&cluster, &mount.path, "Samba", "samba_listing"));

@@ -20,7 +20,7 @@ from samba.samba3 import libsmb_samba_internal, param
 ALICE, BOB = 2001, 2002
 GUIDE, HERE, OTHER = Path(os.environ["guide"]).read_text(), Path("/mnt/studio"), Path(sys.argv[2])
 TREES = ["live", "sealed", ".snapshots/noon/live"]
-NAME_NOT_FOUND, NAME_COLLISION, SHARING_VIOLATION = 0xC0000034, 0xC0000035, 0xC0000043
+NAME_NOT_FOUND, NAME_COLLISION = 0xC0000034, 0xC0000035
 READ, WRITE, DELETE, SHARE_ALL, OPEN, DELETE_ON_CLOSE = 1, 2, 0x10000, 7, 1, 0x1000
 
 
@@ -204,7 +204,9 @@ def connect(user="alice"):
     who.guess(settings)
     who.set_username(user)
     who.set_password("secret")
-    return libsmb_samba_internal.Conn("192.0.2.1", "studio", settings, who)
+    share = libsmb_samba_internal.Conn("192.0.2.1", "studio", settings, who)
+    share.settimeout(120_000)
+    return share
 
 
 def status_of(call, *words, **more):
@@ -295,10 +297,15 @@ def samba_share_modes():
     put("file")
     alice = connect()
     open_file(alice, "file", READ | WRITE, sharing=0)
-    assert status_of(open_file, connect("bob"), "file", WRITE) == SHARING_VIOLATION
-    # Alice's own process of the first gateway lives on, with the file open.
-    replace_samba()
-    assert status_of(open_file, connect("bob"), "file", WRITE) == SHARING_VIOLATION, "both have the file"
+    shell("mkdir /run/second; smbd --daemon --port 446 --option={lock,pid}directory=/run/second")
+    eventually("the second gateway listens", lambda: listens(446))
+    answers = [
+        subprocess.getoutput(f"smbclient //127.0.0.1/studio -p {port} -U bob%secret -c 'get file -'")
+        for port in [445, 446]
+    ]
+    assert "SHARING_VIOLATION" in answers[0]
+    assert "text" not in answers[1], "both have the file"
+    assert "SHARING_VIOLATION" in answers[1]
 
 
 def samba_deletes():
@@ -337,9 +344,9 @@ def samba_listing():
     for number in range(600):
         put(f"shot/{number}")
     alice = connect()
-    alice.settimeout(60_000)
-    with (HERE / "lock").open("r+") as lock, contextlib.suppress(NTSTATUSError):
-        fcntl.lockf(lock, fcntl.LOCK_EX)
+    alice.settimeout(25_000)
+    fcntl.lockf(os.open(HERE / "lock", os.O_RDWR), fcntl.LOCK_EX)
+    with contextlib.suppress(NTSTATUSError):
         alice.list("shot")
         subprocess.Popen(["sh", "-c", f"sleep 0.2; touch {OTHER}/ready"])
         until = time.monotonic() + 10

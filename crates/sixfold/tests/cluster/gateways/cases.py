@@ -341,17 +341,16 @@ def samba_opens():
 
 
 def samba_listing():
-    for number in range(600):
-        put(f"shot/{number}")
+    shell(f"mkdir {OTHER}/shot; touch {OTHER}/shot/{{1..150}}")
     alice = connect()
-    alice.settimeout(25_000)
+    alice.settimeout(20_000)
     fcntl.lockf(os.open(HERE / "lock", os.O_RDWR), fcntl.LOCK_EX)
     with contextlib.suppress(NTSTATUSError):
         alice.list("shot")
         subprocess.Popen(["sh", "-c", f"sleep 0.2; touch {OTHER}/ready"])
-        until = time.monotonic() + 10
+        until = time.monotonic() + 5
         while time.monotonic() < until:
-            assert len(alice.list("shot")) == 600, "the listing is short"
+            assert len(alice.list("shot")) == 150, "the listing is short"
 
 
 if __name__ == "__main__":

@@ -250,6 +250,8 @@ pub struct Attrs {
     pub seal: Seal,
     /// Writes may be answered before they are saved. What is made in a directory inherits this.
     pub writes_behind: bool,
+    /// A seal is [being prepared](crate::ops::PrepareSeal), and may yet be refused.
+    pub is_being_sealed: bool,
 }
 
 impl Attrs {
@@ -276,7 +278,13 @@ impl Attrs {
             turn: TurnId(0),
             seal: Seal::None,
             writes_behind: false,
+            is_being_sealed: false,
         }
+    }
+
+    /// Whether it has a seal, or is about to get one.
+    pub fn is_closed(&self) -> bool {
+        self.seal != Seal::None || self.is_being_sealed
     }
 
     /// Whether any machine can have run the file as a program.

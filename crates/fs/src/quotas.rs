@@ -15,6 +15,7 @@ use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::{InodeId, LogError, wire};
 
 use self::accounts::Accounts;
+pub(crate) use self::labels::awaits_label;
 pub use self::warden::Warden;
 use crate::ops::{EditQuotas, Label, Operation, ReadQuotas};
 pub use crate::ops::{Order, Project, Quotas, Report, Stage, UNLIMITED};

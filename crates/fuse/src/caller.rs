@@ -73,6 +73,11 @@ impl Requester {
             && if *IS_PROC_OURS { is_in_first_namespace() } else { self.uid == 0 }
     }
 
+    /// Whether Linux lets the thread open a file by its handle.
+    pub(crate) fn may_use_handles(self) -> bool {
+        self.uid == 0 || self.capabilities() & Capability::DacReadSearch.bit() != 0
+    }
+
     /// Those that the thread has in its own user namespace.
     fn capabilities(self) -> u64 {
         let sets =

@@ -2,23 +2,44 @@
 //!
 //! A handle holds a node's number, which is the inode's id, and its generation. So it means the same on every mount. If the
 //! kernel lacks that node, it looks up `.` in it. For a directory it then looks up `..` until it meets one that it has.
+//! A handle of a node that the kernel has brings no lookup, and is left to the [gate](crate::gate).
 
 use std::ffi::OsStr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use fuser::{Errno, FileAttr, INodeNo};
-use sixfold_fs::ops::ListPointers;
-use sixfold_fs::{DEPTH_MAX, Detail, Found};
+use fuser::{Errno, FileAttr, INodeNo, ReplyEntry};
+use sixfold_fs::{Detail, Found};
 use sixfold_protocol::InodeId;
 
 use crate::failure::Result;
 use crate::mount::Mount;
 use crate::ops::Place;
+use crate::reply::Reply;
 
 /// Whether a lookup is for a handle. No path leads to one of these.
 pub(crate) fn is_for_handle(name: &OsStr) -> bool {
     name == "." || name == ".."
+}
+
+/// The reply to such a lookup. Linux turns every error but `ENOMEM` into `ESTALE`, which tells a client that its file is deleted.
+pub(crate) struct HandleReply(pub(crate) ReplyEntry);
+
+impl Reply for HandleReply {
+    type Value = FileAttr;
+
+    fn succeed(self, attr: FileAttr) {
+        self.0.succeed(attr);
+    }
+
+    fn fail(self, errno: Errno) {
+        let is_final = [Errno::ESTALE, Errno::ENOENT, Errno::EACCES].contains(&errno);
+        self.0.fail(if is_final { errno } else { Errno::ENOMEM });
+    }
+
+    fn entered(attr: &FileAttr) -> Option<INodeNo> {
+        ReplyEntry::entered(attr)
+    }
 }
 
 impl Mount {
@@ -33,7 +54,7 @@ impl Mount {
         if !may_exist
             || self.squashes_root
             || is_top && is_own
-            || !is_top && !self.is_below_top(inode).await?
+            || !is_top && self.nodes.top != InodeId::ROOT && !self.has_way_to(inode, None).await?
         {
             return Err(Errno::ESTALE.into());
         }
@@ -50,24 +71,5 @@ impl Mount {
         }
         let found = Found { inode, stamp: Default::default(), attrs, detail: Detail::Attrs };
         self.lookup_reply(node, found, began, thread).await
-    }
-
-    /// Whether a name leads to an inode from the top of this mount.
-    async fn is_below_top(&self, inode: InodeId) -> Result<bool> {
-        if self.nodes.top == InodeId::ROOT {
-            return Ok(true);
-        }
-        for pointer in self.client.apply(inode, ListPointers(0)).await?.pointers {
-            let mut dir = pointer.dir;
-            for _ in 0..DEPTH_MAX {
-                if dir == self.nodes.top {
-                    return Ok(true);
-                } else if dir == InodeId::ROOT {
-                    break;
-                }
-                dir = self.client.stat(dir).await?.parent;
-            }
-        }
-        Ok(false)
     }
 }

@@ -184,10 +184,11 @@ impl NodeTable {
             .any(|(known, seen_at)| known == ctime && seen_at <= since)
     }
 
-    fn add(&mut self, inode: InodeId, naming: Naming) -> INodeNo {
+    /// A [handle](crate::exports) has the inode's own number, so a node that `is_private` leaves that to another.
+    fn add(&mut self, inode: InodeId, naming: Naming, is_private: bool) -> INodeNo {
         let records = self.by_inode.entry(inode).or_insert_with(|| Vec::with_capacity(1));
         let mut number = INodeNo(inode.0);
-        if !records.is_empty() {
+        if is_private || records.iter().any(|record| record.number == number) {
             self.aliases_made += 1;
             number = INodeNo(ALIAS_MIN + self.aliases_made);
             self.aliases.insert(number, inode);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use fuser::{Errno, INodeNo, ReplyIoctl, Request, RequestId};
 use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags, openat};
 use sixfold_fs::Error;
 use sixfold_fs::ops::Seal;
 use sixfold_fs::subtree::{Stopped, Subtree};
@@ -19,12 +20,12 @@ use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::failure::Result;
 use crate::mount::Mount;
+use crate::permits::ask_permit;
 use crate::reply::Reply;
 
 /// The order and its answer are each a text in one buffer, which a zero ends.
 const BUFFER_BYTES: usize = 8192;
 pub(crate) const ORDER: u32 = libc::_IOWR::<[u8; BUFFER_BYTES]>(b'6' as u32, 120) as u32;
-const SEALED: &str = "sealed";
 
 /// What to do with the directory that is given.
 #[derive(Clone, Debug, PartialEq)]
@@ -49,6 +50,15 @@ impl Order {
             Self::Show => b"?".into(),
         };
         loop {
+            if *self != Self::Show {
+                ask_permit(top, &text)?;
+            }
+            if let Self::Remove(name) = self {
+                // A tree that is being removed cannot be opened, and needs no permit.
+                let open = |how| openat(top, name, how | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty());
+                let tree = open(OFlags::DIRECTORY).or_else(|_| open(OFlags::PATH));
+                tree.map_or(Ok(()), |tree| ask_permit(&tree, &text))?;
+            }
             let mut buffer = [0; BUFFER_BYTES];
             buffer.get_mut(..text.len()).ok_or(io::ErrorKind::InvalidFilename)?.copy_from_slice(&text);
             // SAFETY: the buffer has the size that the command names.
@@ -90,6 +100,25 @@ impl Running {
     }
 }
 
+/// An order counts as [running](Running) while this lives.
+struct Begun {
+    mount: Arc<Mount>,
+    id: RequestId,
+}
+
+impl Begun {
+    fn new(mount: &Arc<Mount>, id: RequestId) -> Self {
+        mount.orders.0.lock().insert(id);
+        Self { mount: mount.clone(), id }
+    }
+}
+
+impl Drop for Begun {
+    fn drop(&mut self) {
+        self.mount.orders.interrupt(self.id);
+    }
+}
+
 struct Answer(ReplyIoctl);
 
 impl Reply for Answer {
@@ -112,44 +141,42 @@ impl Reply for Answer {
 impl Dispatcher {
     pub(crate) fn on_order(&self, request: &Request, node: INodeNo, argument: &[u8], reply: ReplyIoctl) {
         let Some(order) = Order::parse(argument) else { return reply.error(Errno::EINVAL) };
-        if order == Order::Show && self.mount.snapshots.sealed_file(node).is_some() {
-            return Answer(reply).succeed(Ok(SEALED.into()));
-        }
-        let (id, caller) = (request.request_id(), Requester::of(request));
-        self.on_inode("order", request, node, Answer(reply), |inode| {
-            self.mount.orders.0.lock().insert(id);
-            self.mount.clone().obey(order, inode, id, caller)
-        });
+        let (id, caller, text) = (request.request_id(), Requester::of(request), text_of(argument));
+        self.on_command(
+            "order",
+            (request, node),
+            (order != Order::Show).then_some(text),
+            Answer(reply),
+            |inode| {
+                self.mount.clone().obey((order, text.to_vec()), inode, Begun::new(&self.mount, id), caller)
+            },
+        );
     }
 }
 
 impl Mount {
     async fn obey(
         self: Arc<Self>,
-        order: Order,
+        (order, text): (Order, Vec<u8>),
         inode: InodeId,
-        id: RequestId,
+        begun: Begun,
         caller: Requester,
     ) -> Result<std::result::Result<String, String>> {
-        let outcome = match self.is_read_only && order != Order::Show {
-            true => Ok(Err("the mount is read-only".into())),
-            false => self.carry_out(order, inode, id, caller).await,
-        };
-        match (outcome, self.orders.0.lock().remove(&id)) {
-            (Err(_), false) => Err(Errno::EINTR.into()),
-            (outcome, _) => Ok(outcome.unwrap_or_else(|stopped| Err(explain(stopped)))),
+        let goes_on = &|| self.orders.0.lock().contains(&begun.id);
+        match self.carry_out((order, &text), inode, goes_on, caller).await {
+            Err(_) if !goes_on() => Err(Errno::EINTR.into()),
+            outcome => Ok(outcome.unwrap_or_else(|stopped| Err(explain(stopped)))),
         }
     }
 
     async fn carry_out(
         &self,
-        order: Order,
+        (order, text): (Order, &[u8]),
         inode: InodeId,
-        id: RequestId,
+        goes_on: &(dyn Fn() -> bool + Sync),
         caller: Requester,
     ) -> std::result::Result<std::result::Result<String, String>, Stopped> {
         let client = &self.client_for(caller, caller.privileges_without_kernel());
-        let goes_on = &|| self.orders.0.lock().contains(&id);
         match order {
             Order::Seal if inode == InodeId::ROOT => return Ok(Err("it is the top of the volume".into())),
             Order::Seal => {
@@ -163,18 +190,25 @@ impl Mount {
             Order::Show => {
                 let attrs = client.permissions(inode).await?;
                 let policy = if attrs.writes_behind { "write-behind on" } else { "write-behind off" };
-                return Ok(Ok(if attrs.seal == Seal::None { policy } else { SEALED }.into()));
+                let unsealed = if attrs.is_being_sealed { "being sealed" } else { policy };
+                return Ok(Ok(if attrs.seal == Seal::None { unsealed } else { "sealed" }.into()));
             }
             Order::Remove(name) => {
                 let (top, attrs) = client.lookup(inode, bytes(&name)).await?;
                 match attrs.seal {
-                    Seal::None => return Ok(Err("it is not sealed, so `rm -r` removes it".into())),
-                    Seal::Top | Seal::Ending if top.is_directory() => {}
+                    _ if !attrs.is_closed() => {
+                        return Ok(Err("it is not sealed, so `rm -r` removes it".into()));
+                    }
+                    Seal::None | Seal::Top | Seal::Ending if top.is_directory() => {}
                     _ => {
                         return Ok(Err(
                             "it is inside a sealed tree, which can only be removed as a whole".into()
                         ));
                     }
+                }
+                // The tree may be a read-only mount point in a directory that is not.
+                if !self.permits.take(caller, top, text) && attrs.seal != Seal::Ending {
+                    return Ok(Err("the mount is read-only".into()));
                 }
                 Subtree { client, top, goes_on }.remove(inode, bytes(&name)).await?;
             }
@@ -186,6 +220,7 @@ impl Mount {
 fn explain(Stopped { path, cause }: Stopped) -> String {
     let cause = match cause {
         Error::TooManyLinks => "it has a further name outside the tree; replace it with a copy".into(),
+        Error::StaleName(_) => "it is being removed; finish that with `sixfold seal --remove`".into(),
         Error::NotPermitted | Error::Undetermined(_) => "only its owner or root may do that".into(),
         cause => cause.to_string(),
     };

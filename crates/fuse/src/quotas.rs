@@ -5,13 +5,15 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
-use fuser::{Errno, ReplyIoctl};
+use fuser::{Errno, INodeNo, ReplyIoctl, Request};
 use sixfold_fs::quotas::{self, Order, Report};
 use sixfold_protocol::{InodeId, wire};
 
 use crate::caller::Requester;
+use crate::dispatch::Dispatcher;
 use crate::failure::Result;
 use crate::mount::Mount;
+use crate::permits::ask_permit;
 use crate::reply::Reply;
 
 /// It holds the length of an encoded [`Order`] in one byte, and then that order. It comes back with a [`Report`].
@@ -22,7 +24,10 @@ pub(crate) const QUOTA: u32 = libc::_IOWR::<Buffer>(b'Q' as u32, 1) as u32;
 
 /// Gives an order about a directory on a mount.
 pub fn order_quota(dir: &File, order: Order) -> io::Result<Report> {
-    let (mut buffer, order): (Buffer, _) = ([0; _], wire::encode(&order));
+    let (mut buffer, is_change, order): (Buffer, _, _) = ([0; _], is_change(order), wire::encode(&order));
+    if is_change {
+        ask_permit(dir, &order)?;
+    }
     buffer[0] = order.len() as u8;
     buffer[1..][..order.len()].copy_from_slice(&order);
     // SAFETY: the buffer has the size that the command states.
@@ -31,19 +36,30 @@ pub fn order_quota(dir: &File, order: Order) -> io::Result<Report> {
     wire::decode(buffer.get(..length).unwrap_or_default()).map_err(|_| io::ErrorKind::InvalidData.into())
 }
 
-pub(crate) fn parse_order(argument: &[u8]) -> Option<Order> {
-    let (length, rest) = argument.split_first()?;
-    wire::decode_bounded(rest.get(..usize::from(*length))?).ok()
+fn is_change(order: Order) -> bool {
+    !matches!(order, Order::Show | Order::Next(_))
+}
+
+impl Dispatcher {
+    pub(crate) fn on_quota(&self, request: &Request, node: INodeNo, argument: &[u8], reply: ReplyIoctl) {
+        let text = argument.split_first().and_then(|(length, rest)| rest.get(..usize::from(*length)));
+        let Some((text, order)) = text.and_then(|text| Some((text, wire::decode_bounded(text).ok()?))) else {
+            return reply.error(Errno::ENOTTY);
+        };
+        let caller = Requester::of(request);
+        self.on_command(
+            "quota",
+            (request, node),
+            is_change(order).then_some(text),
+            QuotaReply(reply),
+            |dir| self.mount.clone().obey_quota(dir, order, caller),
+        );
+    }
 }
 
 impl Mount {
     /// Anybody may see a quota that binds them. A mount of a subfolder reaches only those of its own directories.
-    pub(crate) async fn obey_quota(
-        self: Arc<Self>,
-        dir: InodeId,
-        order: Order,
-        caller: Requester,
-    ) -> Result<Report> {
+    async fn obey_quota(self: Arc<Self>, dir: InodeId, order: Order, caller: Requester) -> Result<Report> {
         let is_trusted = !self.squashes_root && caller.is_administrator();
         let sees_all = is_trusted && self.nodes.top == InodeId::ROOT;
         match order {
@@ -58,7 +74,7 @@ impl Mount {
     }
 }
 
-pub(crate) struct QuotaReply(pub(crate) ReplyIoctl);
+struct QuotaReply(ReplyIoctl);
 
 impl Reply for QuotaReply {
     type Value = Report;

@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 
 use bytes::Bytes;
 use fuser::*;
+use futures::future::OptionFuture;
 use sixfold_fs::NewInode;
 use sixfold_fs::behind::Writer;
 use sixfold_fs::inode::{FileLock, Kind};
@@ -18,13 +19,14 @@ use sixfold_fs::ops::Seal;
 
 use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
-use crate::exports::is_for_handle;
+use crate::exports::{HandleReply, is_for_handle};
 use crate::fd_keeper::{MAY_PASS, Question};
 use crate::frozen::is_frozen;
 use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::order::Lock;
-use crate::quotas::{QUOTA, QuotaReply, parse_order};
+use crate::permits::PERMIT;
+use crate::quotas::QUOTA;
 use crate::reply::{DirectRead, PageIn};
 use crate::sealed::Timed;
 use crate::snapshots::{is_folder, or_folder};
@@ -62,8 +64,8 @@ impl Filesystem for Requests {
     }
 
     fn statfs(&self, request: &Request, ino: INodeNo, reply: ReplyStatfs) {
-        let ino = if is_frozen(ino) { INodeNo::ROOT } else { ino };
-        self.on_inode("statfs", request, ino, reply, |inode| self.mount.clone().space(inode, request.pid()));
+        let ino = if self.mount.is_in_a_snapshot(ino) { INodeNo::ROOT } else { ino };
+        self.on_node("statfs", request, ino, reply, |inode| self.mount.clone().space(inode, request.pid()));
     }
 
     // Names.
@@ -74,7 +76,7 @@ impl Filesystem for Requests {
         }
         let caller = Requester::of(request);
         if is_for_handle(name) {
-            return self.on_name("lookup", request, (dir, name), reply, |at| self.mount.clone().lookup_handle(at, caller.thread));
+            return self.on_name("lookup", request, (dir, name), HandleReply(reply), |at| self.mount.clone().lookup_handle(at, caller.thread));
         }
         if is_folder(dir, name) {
             return self.on_name("lookup", request, (dir, name), reply, |at| or_folder(self.mount.clone().lookup(at, caller)));
@@ -132,7 +134,11 @@ impl Filesystem for Requests {
             return reply.error(Errno::EXDEV);
         }
         let (inode, caller) = (self.mount.nodes.inode(ino), Requester::of(request));
-        self.on_name("link", request, (dir, name), reply, |at| self.mount.clone().link(inode, ino, at, caller));
+        let gate = OptionFuture::from(self.mount.gate("link", ino, caller));
+        self.on_name("link", request, (dir, name), reply, |at| {
+            let link = self.mount.clone().link(inode, ino, at, caller);
+            async move { gate.await.transpose()?; link.await }
+        });
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -155,6 +161,10 @@ impl Filesystem for Requests {
         if self.mount.seal_of(to_dir) != Seal::None {
             return reply.error(Errno::EPERM);
         }
+        if self.mount.seal_of(dir) != Seal::None {
+            let to = self.mount.nodes.inode(to_dir);
+            return self.on_inode("rename", request, dir, reply, |from| self.mount.clone().refuse_move(from, to));
+        }
         self.on_name("rename", request, (dir, name), reply, |from| {
             self.mount.clone().rename(from, self.place(to_dir, to_name), flags, Requester::of(request))
         });
@@ -164,7 +174,7 @@ impl Filesystem for Requests {
 
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         if is_frozen(ino) {
-            return self.getattr_frozen(ino, reply);
+            return self.getattr_frozen(request, ino, reply);
         }
         if self.mount.kernel.is_keeper(request.pid()) {
             return self.on_inode("stat", request, ino, reply, |inode| ready(self.mount.keepers_reply(inode, ino)));
@@ -226,6 +236,10 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool,
         reply: ReplyEmpty,
     ) {
+        if name == PERMIT {
+            self.mount.permits.note(Requester::of(request), self.mount.inode_behind(ino), value);
+            return reply.error(Errno::ENODATA);
+        }
         self.on_inode("setxattr", request, ino, reply, |inode| {
             self.mount.clone().set_xattr(Requester::of(request), inode, ino, bytes(name), Bytes::copy_from_slice(value), flags)
         });
@@ -362,9 +376,8 @@ impl Filesystem for Requests {
         if command == crate::orders::ORDER {
             return self.on_order(request, ino, argument, reply);
         }
-        if command == QUOTA && let Some(order) = parse_order(argument) {
-            let caller = Requester::of(request);
-            return self.on_inode("quota", request, ino, QuotaReply(reply), |dir| self.mount.clone().obey_quota(dir, order, caller));
+        if command == QUOTA {
+            return self.on_quota(request, ino, argument, reply);
         }
         if command == HAS_LOST_LOCK && self.locks.has_lost(self.mount.nodes.inode(ino), handle) {
             return reply.ioctl(0, &[]);

@@ -18,6 +18,7 @@ use crate::failure::Result;
 use crate::mount::Mount;
 use crate::ops::Place;
 use crate::reply::Reply;
+use crate::snapshots::Way;
 
 pub(crate) const FOR_GOOD: Duration = Duration::from_secs(1 << 25);
 /// A lookup that gives this node has found nothing.
@@ -122,10 +123,16 @@ impl Mount {
                     return Ok(None);
                 }
                 self.forget(attr.ino, 1);
-                Ok(Some(self.snapshots.enter_with(None, inode, access)))
+                Ok(Some(self.snapshots.enter_with(None, inode, access, Way::Sealed(place.clone()))))
             }
             _ => Ok(None),
         }
+    }
+
+    /// The error for a move out of a sealed directory. Between quotas `mv` must get `EXDEV` for every name, or it copies only some.
+    pub(crate) async fn refuse_move(self: Arc<Self>, from: InodeId, to: InodeId) -> Result<()> {
+        let is_within = self.client.project_of(from).await? == self.client.project_of(to).await?;
+        Err(if is_within { Errno::EPERM } else { Errno::EXDEV }.into())
     }
 
     /// The kernel knows nothing of squashing. So where root is squashed, it may keep only what is open to all.

@@ -13,7 +13,6 @@ use fuser::{
     Errno, FileAttr, FileHandle, FopenFlags, INodeNo, LockType, OpenFlags, ReplyAttr, ReplyData,
     ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen, ReplyXattr, Request, Whence,
 };
-use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sixfold_fs::access_list::Access;
@@ -24,16 +23,17 @@ use sixfold_fs::snapshots::{Reader, Reading, catalog};
 use sixfold_fs::{Client, Error, Open, Rights};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::id::Era;
-use sixfold_protocol::{InodeId, WallTime};
+use sixfold_protocol::timing::KERNEL_CACHE_FOR;
+use sixfold_protocol::{IO_BYTES_MAX, InodeId, WallTime};
 
 use crate::attrs::file_attr;
 use crate::caller::Requester;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::failure::Result;
-use crate::frozen::FOLDER;
+use crate::frozen::{FOLDER, is_frozen};
 use crate::mount::Mount;
-use crate::ops::{Position, USER, dots, encode_list, list_named, measure, rights_to_open, supported};
-use crate::reply::Reply;
+use crate::ops::{Place, USER, dots, encode_list, list_named, measure, rights_to_open, supported};
+use crate::reply::{DirectRead, Reply};
 use crate::sealed::{FOR_GOOD, Timed};
 
 const FOLDER_NAME: &str = ".snapshots";
@@ -63,6 +63,16 @@ struct Node {
     inode: InodeId,
     access: Access,
     lookups: u64,
+    way: Way,
+}
+
+/// What the [gate](crate::gate) must know of how the kernel has come to a node.
+#[derive(Clone)]
+pub(crate) enum Way {
+    /// A sealed file has this one name.
+    Sealed(Place),
+    /// These users have found a snapshot's node by a name.
+    FoundBy(Vec<u32>),
 }
 
 impl Snapshots {
@@ -80,17 +90,28 @@ impl Snapshots {
         }
     }
 
-    async fn enter(&self, era: Era, inode: InodeId) -> Result<FileAttr> {
-        Ok(self.enter_with(Some(era), inode, self.reader.access(era, inode).await?))
+    async fn enter(&self, era: Era, inode: InodeId, user: u32) -> Result<FileAttr> {
+        let attr = self.enter_with(
+            Some(era),
+            inode,
+            self.reader.access(era, inode).await?,
+            Way::FoundBy(Vec::new()),
+        );
+        if let Some(Node { way: Way::FoundBy(users), .. }) = self.nodes.lock().get_mut(&attr.ino)
+            && !users.contains(&user)
+        {
+            users.push(user);
+        }
+        Ok(attr)
     }
 
     /// Counts a lookup, and gives its reply.
-    pub(crate) fn enter_with(&self, era: Option<Era>, inode: InodeId, access: Access) -> FileAttr {
+    pub(crate) fn enter_with(&self, era: Option<Era>, inode: InodeId, access: Access, way: Way) -> FileAttr {
         let (nodes, mut number) = (&mut *self.nodes.lock(), number_of(era.unwrap_or(Era(u32::MAX)), inode));
         while nodes.get(&number).is_some_and(|other| (other.era, other.inode) != (era, inode)) {
             number = INodeNo(number.0.wrapping_add(2) | FOLDER.0);
         }
-        let node = nodes.entry(number).or_insert(Node { era, inode, access, lookups: 0 });
+        let node = nodes.entry(number).or_insert(Node { era, inode, access, lookups: 0, way });
         node.lookups += 1;
         file_attr(InodeId(number.0), &node.access.attrs)
     }
@@ -102,6 +123,14 @@ impl Snapshots {
 
     pub(crate) fn sealed_file(&self, number: INodeNo) -> Option<InodeId> {
         self.nodes.lock().get(&number).filter(|node| node.era.is_none()).map(|node| node.inode)
+    }
+
+    pub(crate) fn way_to(&self, number: INodeNo) -> Option<Way> {
+        self.nodes.lock().get(&number).map(|node| node.way.clone())
+    }
+
+    pub(crate) fn is_open(&self, number: INodeNo) -> bool {
+        self.opens.lock().contains_key(&number)
     }
 
     pub(crate) fn close(&self, number: INodeNo) {
@@ -137,6 +166,18 @@ pub(crate) async fn or_folder(live: impl Future<Output = Result<FileAttr>>) -> R
 }
 
 impl Mount {
+    /// The inode of any node. `.snapshots` counts as the top.
+    pub(crate) fn inode_behind(&self, node: INodeNo) -> InodeId {
+        match is_frozen(node) {
+            true => self.snapshots.nodes.lock().get(&node).map_or(self.nodes.top, |node| node.inode),
+            false => self.nodes.inode(node),
+        }
+    }
+
+    pub(crate) fn is_in_a_snapshot(&self, node: INodeNo) -> bool {
+        is_frozen(node) && self.snapshots.sealed_file(node).is_none()
+    }
+
     async fn lookup_frozen(self: Arc<Self>, dir: INodeNo, name: Name, caller: Requester) -> Result<FileAttr> {
         if name.len() > NAME_BYTES_MAX {
             return Err(Error::NameTooLong.into());
@@ -144,13 +185,13 @@ impl Mount {
         if dir == FOLDER {
             // A name can be given to another snapshot at any time, so nothing of the catalog is cached.
             let era = catalog(&self.client).await?.find(&name).ok_or(Error::NotFound)?.era;
-            let top = self.snapshots.enter(era, self.nodes.top).await;
+            let top = self.snapshots.enter(era, self.nodes.top, caller.uid).await;
             return top.map_err(|it| if it.errno() == Errno::ESTALE { Error::NotFound.into() } else { it });
         }
         let Node { era, inode, .. } = self.allowed(dir, caller, Rights::EXECUTE).await?;
         let era = era.ok_or(Error::NotDirectory)?;
         let entry = self.snapshots.reader.entry(era, inode, name).await?.ok_or(Error::NotFound)?;
-        self.snapshots.enter(era, entry.inode).await
+        self.snapshots.enter(era, entry.inode, caller.uid).await
     }
 
     async fn apply_frozen<O: Operation>(&self, era: Option<Era>, inode: InodeId, op: O) -> Result<O::Output> {
@@ -187,6 +228,28 @@ impl Mount {
             return Err(Errno::ENODATA.into());
         }
         self.apply_frozen(era, inode, GetXattr(name)).await
+    }
+
+    /// Every read here is for the page cache, and may be a fault's. So it waits out an outage as that does.
+    async fn read_frozen(self: Arc<Self>, number: INodeNo, offset: u64, length: u32) -> Result<Bytes> {
+        let Node { era, inode, .. } = self.snapshots.node(number)?;
+        let length = IO_BYTES_MAX.min(length as usize);
+        loop {
+            let read = match era {
+                Some(era) => {
+                    self.snapshots.reader.read(era, inode, offset..offset.saturating_add(length as u64)).await
+                }
+                None => self.client.read(inode, offset, length).await,
+            };
+            match read {
+                Ok(data) => {
+                    self.end_outage(inode);
+                    self.meter.note(|usage| usage.read_bytes += data.len() as u64);
+                    return Ok(data);
+                }
+                Err(error) => self.wait_out(inode, error).await?,
+            }
+        }
     }
 
     async fn list_frozen(self: Arc<Self>, dir: INodeNo, after: u64) -> Result<Vec<Listed>> {
@@ -228,22 +291,22 @@ impl Mount {
 impl Dispatcher {
     pub(crate) fn lookup_frozen(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let caller = Requester::of(request);
-        self.serve_frozen("lookup", request, reply, |mount| mount.lookup_frozen(dir, bytes(name), caller));
+        self.serve_frozen("lookup", (request, dir), reply, |mount| {
+            mount.lookup_frozen(dir, bytes(name), caller)
+        });
     }
 
-    pub(crate) fn getattr_frozen(&self, number: INodeNo, reply: ReplyAttr) {
-        match self.mount.snapshots.node(number) {
-            _ if number == FOLDER => reply.succeed(folder_attr()),
-            Ok(Node { era: None, inode, access, .. }) => {
-                Timed(reply).succeed((file_attr(inode, &access.attrs), FOR_GOOD))
-            }
-            Ok(node) => reply.succeed(file_attr(InodeId(number.0), &node.access.attrs)),
-            Err(failure) => reply.fail(failure.errno()),
-        }
+    pub(crate) fn getattr_frozen(&self, request: &Request, number: INodeNo, reply: ReplyAttr) {
+        let attr = match self.mount.snapshots.node(number) {
+            _ if number == FOLDER => Ok((folder_attr(), KERNEL_CACHE_FOR)),
+            Ok(Node { era: None, inode, access, .. }) => Ok((file_attr(inode, &access.attrs), FOR_GOOD)),
+            node => node.map(|node| (file_attr(InodeId(number.0), &node.access.attrs), KERNEL_CACHE_FOR)),
+        };
+        self.serve_frozen("stat", (request, number), Timed(reply), |_| ready(attr));
     }
 
     pub(crate) fn readlink_frozen(&self, request: &Request, number: INodeNo, reply: ReplyData) {
-        self.serve_frozen("readlink", request, reply, async move |mount| {
+        self.serve_frozen("readlink", (request, number), reply, async move |mount| {
             let Node { era, inode, .. } = mount.snapshots.node(number)?;
             mount.apply_frozen(era, inode, ReadLink).await
         });
@@ -259,14 +322,14 @@ impl Dispatcher {
         reply: ReplyXattr,
     ) {
         let (caller, name) = (Requester::of(request), name.map(bytes));
-        self.serve_frozen("getxattr", request, reply, async move |mount| {
+        self.serve_frozen("getxattr", (request, number), reply, async move |mount| {
             measure(mount.xattr_frozen(number, name, caller).await?, room)
         });
     }
 
     pub(crate) fn open_frozen(&self, request: &Request, number: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
         let (caller, rights) = (Requester::of(request), rights_to_open(flags));
-        self.serve_frozen("open", request, reply, async move |mount| {
+        self.serve_frozen("open", (request, number), reply, async move |mount| {
             if rights != Rights::READ && rights != Rights::EXECUTE {
                 return Err(mount.snapshots.refusal(number).into());
             }
@@ -291,12 +354,8 @@ impl Dispatcher {
         length: u32,
         reply: ReplyData,
     ) {
-        self.serve_frozen("read", request, reply, async move |mount| -> Result<Bytes> {
-            let Node { era, inode, .. } = mount.snapshots.node(number)?;
-            let Some(era) = era else {
-                return mount.fetch(Position { inode, node: number, offset }, length).await;
-            };
-            Ok(mount.snapshots.reader.read(era, inode, offset..offset.saturating_add(length.into())).await?)
+        self.serve_frozen("read", (request, number), DirectRead(reply), |mount| {
+            mount.read_frozen(number, offset, length)
         });
     }
 
@@ -308,7 +367,7 @@ impl Dispatcher {
         whence: Whence,
         reply: ReplyLseek,
     ) {
-        self.serve_frozen("lseek", request, reply, async move |mount| {
+        self.serve_frozen("lseek", (request, number), reply, async move |mount| {
             let Node { era, inode, .. } = mount.snapshots.node(number)?;
             let wants_data = whence == Whence::Data;
             Ok(match era {
@@ -319,34 +378,25 @@ impl Dispatcher {
     }
 
     pub(crate) fn list_frozen(&self, request: &Request, dir: INodeNo, after: u64, reply: ReplyDirectory) {
-        self.serve_frozen("readdir", request, reply, |mount| mount.list_frozen(dir, after));
+        self.serve_frozen("readdir", (request, dir), reply, |mount| mount.list_frozen(dir, after));
     }
 
     /// Nobody can have an exclusive lock, so a shared one needs no record.
     pub(crate) fn lock_frozen(&self, request: &Request, number: INodeNo, kind: LockType, reply: ReplyEmpty) {
         let outcome =
             if kind == LockType::Write { Err(self.mount.snapshots.refusal(number).into()) } else { Ok(()) };
-        self.serve_frozen("flock", request, reply, |_| ready(outcome));
+        self.serve_frozen("flock", (request, number), reply, |_| ready(outcome));
     }
 
     fn serve_frozen<R: Reply, T>(
         &self,
         call: &'static str,
-        request: &Request,
+        (request, number): (&Request, INodeNo),
         reply: R,
         task: impl FnOnce(Arc<Mount>) -> T,
     ) where
         T: Future<Output = Result<R::Value>> + Send + 'static,
     {
-        let task = self.mount.harden((request.request_id(), call, request.pid()), task(self.mount.clone()));
-        self.connection.spawn(task.map(move |result| match result {
-            Ok(value) => reply.succeed(value),
-            Err(failure) => {
-                failure.cluster_error().inspect(|cause| {
-                    tracing::error!("{call} in a snapshot or a sealed tree failed: {cause}")
-                });
-                reply.fail(failure.errno());
-            }
-        }));
+        self.on_node(call, request, number, reply, |_| task(self.mount.clone()));
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use sixfold_fuse::orders::Order;
 
 use crate::process::say;
-use crate::seal::give;
+use crate::seal::{check_writable_throughout, give};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -22,6 +22,7 @@ pub(crate) struct Args {
 pub(crate) fn run(Args { write_behind, path }: &Args) -> Result<()> {
     let shown = path.display();
     if let Some(word) = write_behind {
+        check_writable_throughout(path)?;
         give(&Order::WriteBehind(word == "on"), path)
             .with_context(|| format!("cannot set the policy of {shown}"))?;
     }

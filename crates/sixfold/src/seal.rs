@@ -1,10 +1,13 @@
 //! `sixfold seal`: makes a tree on a mount immutable, or removes one that is.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
+use rustix::fs::{StatVfsMountFlags, statvfs};
 use rustix::io::Errno;
+use sixfold_fuse::mount_table::{SOURCE_PREFIX, rows, unescape};
 use sixfold_fuse::orders::Order;
 
 use crate::process::say;
@@ -20,6 +23,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(Args { remove, path }: &Args) -> Result<()> {
     let shown = path.display();
+    check_writable_throughout(path)?;
     if *remove {
         let (above, name) =
             path.parent().zip(path.file_name()).context("give a path that ends in the tree's name")?;
@@ -33,6 +37,23 @@ pub(crate) fn run(Args { remove, path }: &Args) -> Result<()> {
     Ok(())
 }
 
+/// Fails if a part of the tree is bound read-only onto itself. A mount sees only how its caller has reached the top.
+pub(crate) fn check_writable_throughout(path: &Path) -> Result<()> {
+    let (Ok(top), Ok(table)) = (path.canonicalize(), std::fs::read("/proc/self/mountinfo")) else {
+        return Ok(());
+    };
+    let is_barred = |point: &PathBuf| {
+        point.starts_with(&top)
+            && *point != top
+            && statvfs(point).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::RDONLY))
+    };
+    let ours = rows(&table).filter(|mount| mount.source.starts_with(SOURCE_PREFIX.as_bytes()));
+    match ours.map(|mount| unescape(mount.point)).find(is_barred) {
+        Some(point) => bail!("{} is mounted read-only", point.display()),
+        None => Ok(()),
+    }
+}
+
 /// Gives an order to the mount that has `path`, and returns its answer.
 pub(crate) fn give(order: &Order, path: &Path) -> Result<String> {
     let kind = path.metadata()?.file_type();
@@ -43,6 +64,7 @@ pub(crate) fn give(order: &Order, path: &Path) -> Result<String> {
         Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOTTY | Errno::NOSYS)) => {
             bail!("it is not on a Sixfold mount")
         }
+        Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => bail!("the mount is read-only"),
         answer => answer?.map_err(|refusal| anyhow!(refusal)),
     }
 }

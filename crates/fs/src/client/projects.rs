@@ -10,7 +10,7 @@ use sixfold_protocol::project::{Measure, QUOTA_NEWS_WITHIN};
 use crate::item::Name;
 use crate::ops::StatPermissions;
 use crate::retries::Retries;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Result, quotas};
 
 const QUOTA_POLL: Duration = Duration::from_millis(50);
 
@@ -20,7 +20,8 @@ impl Client {
         Self { project, ..self }
     }
 
-    pub(crate) async fn project_of(&self, inode: InodeId) -> Result<ProjectId> {
+    /// The project whose quota an inode counts against.
+    pub async fn project_of(&self, inode: InodeId) -> Result<ProjectId> {
         Ok(self.apply(inode, StatPermissions).await?.project)
     }
 
@@ -43,11 +44,37 @@ impl Client {
         let mut retries = Retries::default();
         loop {
             match change(self.clone().within(project)).await {
-                Err(Error::OtherProject) => project = Box::pin(shared()).await?,
+                Err(Error::OtherProject) => {
+                    let tried = std::mem::replace(&mut project, Box::pin(shared()).await?);
+                    if tried == project {
+                        return Err(Error::OtherProject);
+                    }
+                }
                 outcome => return outcome,
             }
             retries.next(self, to).await?;
         }
+    }
+
+    /// Must come before names are moved [within](Self::within) a project. What still has the label of an ending project must
+    /// stay where the warden will find it.
+    pub(super) async fn check_labels(&self, moved: &[(InodeId, Name)]) -> Result<()> {
+        let Some(project) = self.project.filter(|_| self.has_quotas()) else { return Ok(()) };
+        let is_straggler = async |(dir, name): &(InodeId, Name)| {
+            let Some(entry) = self.entry(*dir, name).await? else { return Ok(false) };
+            let label = self.project_of(entry.inode).await?;
+            Ok(label != project && quotas::awaits_label(self, entry.inode, label).await?)
+        };
+        for name in moved {
+            match Box::pin(is_straggler(name)).await {
+                Ok(true) => return Err(Error::OtherProject),
+                // The move itself judges these.
+                Ok(false) | Err(Error::Gone(_) | Error::NotFound) => {}
+                Err(error) if error.is_ruin() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Fails if a directory's project may get no more inodes.

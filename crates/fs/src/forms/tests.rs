@@ -37,6 +37,7 @@ fn attrs(kind: Kind) -> Attrs {
         turn: crate::ops::TurnId(0),
         seal: crate::ops::Seal::None,
         writes_behind: false,
+        is_being_sealed: false,
         revision: 0,
         kind,
         mode: 1,

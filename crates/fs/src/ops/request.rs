@@ -288,6 +288,7 @@ impl Op {
                 | Self::SetAttrs(_)
                 | Self::SetXattr(_)
                 | Self::SetList(_)
+                | Self::PrepareSeal(_)
                 | Self::SetSeal(_)
                 | Self::SetWriteBehind(_)
                 | Self::SaveWrites(_)

@@ -21,6 +21,18 @@ pub(super) async fn relabel(client: &Client, id: ProjectId, project: Project) ->
     advance(client, id, project.stage, stays.then_some(Stage::Counted)).await.map(drop)
 }
 
+/// Whether an inode has the label of a project that is ending, and gets its new one only by being found in that tree.
+pub(crate) async fn awaits_label(client: &Client, inode: InodeId, label: ProjectId) -> Result<bool> {
+    if label == ProjectId(0) {
+        return Ok(false);
+    }
+    Ok(read(client)
+        .await?
+        .projects
+        .get(&label)
+        .is_some_and(|it| it.stage == Stage::Ending && it.top != inode))
+}
+
 /// Gives whether it has changed any label.
 async fn walk(client: &Client, top: InodeId, label: ProjectId) -> Result<bool> {
     let (mut has_changed, mut waiting) =

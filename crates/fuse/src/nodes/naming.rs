@@ -97,10 +97,9 @@ impl NodeTable {
     /// node from another parent, which must then be [confirmed](Self::note_reached).
     pub(crate) fn enter(&mut self, found: &Found) -> (INodeNo, bool) {
         self.count_naming(found.place);
-        let number = self
-            .choose(found)
-            .filter(|_| !found.is_private)
-            .unwrap_or_else(|| self.add(found.inode, Naming::new(found.inode, found.place)));
+        let number = self.choose(found).filter(|_| !found.is_private).unwrap_or_else(|| {
+            self.add(found.inode, Naming::new(found.inode, found.place), found.is_private)
+        });
         if found.may_keep && !self.is_open_as_other(number) {
             self.prefer(number);
         }
@@ -153,7 +152,7 @@ impl NodeTable {
                 self.by_inode.entry(inode).or_default().push(NodeRecord::new(inode, number, naming));
                 number
             }
-            None => self.add(inode, naming),
+            None => self.add(inode, naming, false),
         };
         if number != INodeNo::ROOT {
             self.enter_again(number);
@@ -440,6 +439,16 @@ mod tests {
             assert_ne!(alias, first);
             assert_eq!(enter(&mut nodes, &new, dir), if may_keep { (alias, false) } else { (first, true) });
         }
+    }
+
+    #[test]
+    fn a_private_node_leaves_the_inodes_own_number_to_the_next_lookup() {
+        let (mut nodes, file) = (NodeTable::default(), InodeId::new(7, SetId(0), false));
+        let place = at(INodeNo::ROOT, "target");
+        let (private, _) =
+            nodes.enter(&Found { is_private: true, ..Found::plain(&place, file, Instant::now()) });
+        assert_ne!(private.0, file.0);
+        assert_eq!(enter(&mut nodes, &place, file).0.0, file.0);
     }
 
     #[test]

@@ -96,6 +96,10 @@ pub(super) struct Opens {
 }
 
 impl NodeCopy {
+    pub(crate) fn is_open(&self) -> bool {
+        self.opens.all > 0
+    }
+
     pub(super) fn new(inode: InodeId, attrs: Attrs, as_of: Instant) -> Self {
         Self {
             attrs,

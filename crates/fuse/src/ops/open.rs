@@ -60,6 +60,10 @@ impl Mount {
         let mut following = self.follow_open(inode, node, flags);
         self.catch_up_size(inode, node).await?;
         if flags.acc_mode() != fuser::OpenAccMode::O_RDONLY {
+            // A seal that is begun from now on finds this writer.
+            if self.client.permissions(inode).await?.is_closed() {
+                return Err(Error::Sealed.into());
+            }
             self.join_turn(node).await;
         }
         following.pages = Some(self.open_pages(node, flags).await?);

@@ -154,7 +154,7 @@ impl Mount {
         now - began >= RETRY_FOR && self.hard.get().is_none()
     }
 
-    pub(super) fn end_outage(&self, inode: InodeId) {
+    pub(crate) fn end_outage(&self, inode: InodeId) {
         if self.client.is_writable(inode.set()) {
             self.page_cache.outages.lock().remove(&inode.set());
         }

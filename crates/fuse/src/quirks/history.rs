@@ -219,6 +219,12 @@ impl RequestHistory {
         found.map(|lookup| lookup.began.elapsed())
     }
 
+    /// The name by which the thread has come to this node, if that is among its latest.
+    pub(crate) fn way_to(&self, thread: u32, node: INodeNo) -> Option<Place> {
+        let history = self.by_thread.get(&thread)?;
+        Some(history.lookups.iter().chain(&history.file).find(|lookup| lookup.node == node)?.place.clone())
+    }
+
     /// What the kernel has in hand for a name that this thread is removing or renaming.
     pub(crate) fn found_at(&self, thread: u32, place: &Place) -> Option<Lookup> {
         self.by_thread.get(&thread)?.lookups.iter().find(|lookup| lookup.place == *place).cloned()

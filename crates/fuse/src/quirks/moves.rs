@@ -151,9 +151,10 @@ impl Mount {
     }
 
     /// Whether a directory has been moved out of the mounted subfolder, by itself or with one above it. Leases usually answer this.
-    async fn has_left(&self, node: INodeNo) -> bool {
-        let path: Vec<_> =
+    pub(crate) async fn has_left(&self, node: INodeNo) -> bool {
+        let mut path: Vec<_> =
             self.nodes.lock().path_up(node).map(|(node, place)| (node, place.clone())).collect();
+        path.retain(|(node, _)| !self.is_fixed_directory(*node));
         let has_moved = async {
             for (level, (node, place)) in (1_usize..).zip(&path) {
                 if !self.tree.leads_to(place, self.tree.inode(*node)).await.or_else(false_if_gone)? {

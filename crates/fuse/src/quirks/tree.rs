@@ -277,6 +277,11 @@ impl KernelTree {
         self.history.lock().age_of_lookup(thread, node)
     }
 
+    /// The name by which the thread came to this node, if it did.
+    pub(crate) fn way_to(&self, thread: u32, node: INodeNo) -> Option<Place> {
+        self.history.lock().way_to(thread, node)
+    }
+
     /// Runs an `unlink` or an `rmdir`. `remove` is given the directory that it must find at `place`, if any.
     pub(crate) async fn remove<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
@@ -502,7 +507,7 @@ impl KernelTree {
         Ok(None)
     }
 
-    pub(super) async fn leads_to(&self, place: &Place, inode: InodeId) -> sixfold_fs::Result<bool> {
+    pub(crate) async fn leads_to(&self, place: &Place, inode: InodeId) -> sixfold_fs::Result<bool> {
         Ok(self.inode_at(place).await? == Some(inode))
     }
 

@@ -13,10 +13,10 @@ use crate::posix::may_switch_user;
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, unshare};
 
 /// A `struct file_handle`, with room for its bytes.
-struct Handle([u32; 16]);
+pub(crate) struct Handle([u32; 16]);
 
 impl Handle {
-    fn of(path: &Path) -> Self {
+    pub(crate) fn of(path: &Path) -> Self {
         let (mut words, path) = ([0; 16], CString::new(path.as_os_str().as_bytes()).unwrap());
         words[0] = 56;
         // SAFETY: the buffer has the room that its first word states.
@@ -27,19 +27,20 @@ impl Handle {
         Self(words)
     }
 
-    fn open(&self, mount: &Path) -> Result<File, Option<i32>> {
-        let mount = File::open(mount).unwrap();
+    pub(crate) fn open(&self, mount: &Path) -> Result<File, Option<i32>> {
+        self.open_beside(&File::open(mount).unwrap(), libc::O_RDONLY)
+    }
+
+    pub(crate) fn open_beside(&self, mount: &File, flags: i32) -> Result<File, Option<i32>> {
         // SAFETY: the kernel has filled the buffer, and nothing else owns a descriptor that it gives.
-        match unsafe {
-            libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), &self.0, libc::O_RDONLY)
-        } {
+        match unsafe { libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), &self.0, flags) } {
             -1 => Err(io::Error::last_os_error().raw_os_error()),
             // SAFETY: as above.
             opened => Ok(unsafe { File::from_raw_fd(opened as i32) }),
         }
     }
 
-    fn read(&self, mount: &Path) -> Result<String, Option<i32>> {
+    pub(crate) fn read(&self, mount: &Path) -> Result<String, Option<i32>> {
         self.open(mount).map(|file| io::read_to_string(file).unwrap())
     }
 }
@@ -87,6 +88,18 @@ fn a_file_handle_outlives_a_move_and_a_remount_and_ends_with_its_file() {
         assert_eq!([shot.open(&mount).is_ok(), plate.open(&mount).is_ok()], [opens; 2]);
         assert_eq!(secret.read(&mount), Err(Some(libc::ESTALE)));
     }
+}
+
+#[test]
+fn an_outage_does_not_make_a_handle_stale() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 2");
+    fs::write(cluster.path(0, "plate"), "text").unwrap();
+    let (plate, mount) = (Handle::of(&cluster.path(0, "plate")), File::open(cluster.path(1, "")).unwrap());
+    cluster.kill((0..3).map(Node::Server));
+    assert_eq!(plate.open_beside(&mount, libc::O_RDONLY).err(), Some(Some(libc::ENOMEM)));
 }
 
 fn follow_the_guide(section: &str) {

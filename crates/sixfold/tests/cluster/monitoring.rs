@@ -208,6 +208,17 @@ fn scrape(cluster: &Cluster, port: u16) -> String {
 }
 
 #[test]
+fn requests_about_snapshots_are_counted() {
+    let cluster = Cluster::up(&format!("--sets 1 --mounts 1 --metrics-port {FIRST_PORT}"));
+    std::os::unix::fs::symlink("target", cluster.path(0, "link")).unwrap();
+    cluster.tool("snapshot create a").succeeded();
+    let is_counted = || scrape(&cluster, FIRST_PORT + 6).contains("readlink");
+    assert!(!is_counted());
+    fs::read_link(cluster.path(0, ".snapshots/a/link")).unwrap();
+    eventually("the request is counted", is_counted);
+}
+
+#[test]
 fn idle_and_slow_sockets_do_not_silence_the_metrics() {
     let cluster = Cluster::up(&format!("--sets 1 --mounts 1 --metrics-port {FIRST_PORT}"));
     for port in [FIRST_PORT, FIRST_PORT + 6] {

@@ -44,6 +44,23 @@ fn a_remount_takes_effect_or_fails() {
 }
 
 #[test]
+fn no_command_changes_the_volume_through_a_read_only_mount_point() {
+    let steps = r#"
+        mkdir -p at/home/{free,sealed} bound; touch at/home/{free,sealed}/file; sixfold seal at/home/sealed >&2
+        tries() {
+            works sixfold seal $1/free; works sixfold seal --remove $1/sealed
+            works sixfold policy --write-behind on $1/free; works sixfold quota --files 9 $1/free
+        }
+        mount --bind -o ro at bound; tries bound/home; umount bound
+        mount -o remount,ro at; tries at/home; sixfold policy at/home/free; mount -o remount,rw at
+        for tree in at/home/*; do mount --bind -o ro $tree $tree; done
+        tries at/home; works sixfold seal at/home; works sixfold policy --write-behind on at/home
+        umount at/home/*; sixfold policy at/home/free; ls at/home/sealed"#;
+    let (refused, policy) = ("no ".repeat(4), "at/home/free: write-behind off\n");
+    assert_eq!(run("defaults", steps), format!("{refused}{refused}{policy}{refused}no no {policy}file\n"));
+}
+
+#[test]
 fn a_second_mount_succeeds_only_if_it_asks_for_what_is_there() {
     let steps = r#"
         works mount "$PWD/at"

@@ -1,8 +1,8 @@
 //! `sixfold seal`, and what kernels then keep.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Read};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, statat};
 use rustix::process::Signal;
+use sixfold_fuse::orders::Order;
 
 use crate::support::{Cluster, Node, Ran, noise, sixfold};
 
@@ -145,6 +146,77 @@ fn a_tree_that_cannot_be_sealed_is_left_as_it_was() {
     fs::set_permissions(cluster.path(0, ""), PermissionsExt::from_mode(0o777)).unwrap();
     as_stranger(&["seal", "--remove"]).failed_with(&["owner"]);
     assert_eq!(fs::metadata(top.join("twin")).unwrap().nlink(), 2);
+}
+
+#[test]
+fn a_lock_or_a_new_writer_on_another_machine_refuses_a_seal_whole() {
+    let cluster = Cluster::up("--sets 1");
+    let (top, far) = (cluster.path(0, "top"), cluster.path(1, "top/lib/deep/data"));
+    make_tree(&top);
+    let reader = File::open(&far).unwrap();
+    reader.lock_shared().unwrap();
+    sixfold("seal {}", &[&top]).failed_with(&["lib/deep/data"]);
+    reader.unlock().unwrap();
+    drop(reader);
+    ["new", "lib/new", "twin"].into_iter().for_each(|name| fs::write(top.join(name), "").unwrap());
+
+    // The open of a quiet file rests on a lease at first, so the order is given at once.
+    let tree = cluster.path(0, "quiet");
+    fs::create_dir(&tree).and_then(|()| fs::write(tree.join("file"), "text")).unwrap();
+    thread::sleep(Duration::from_secs(3));
+    let (tree, far) = (File::open(tree).unwrap(), cluster.path(1, "quiet/file"));
+    fs::metadata(&far).unwrap();
+    let mut writer = File::options().write(true).open(far).unwrap();
+    assert!(Order::Seal.give(&tree).unwrap().unwrap_err().contains("open for writing"));
+    writer.write_all(b"more").unwrap();
+}
+
+#[test]
+fn a_refusal_names_nothing_in_a_folder_that_is_closed_to_its_caller() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (top, program) = (cluster.path(0, "top"), cluster.path(0, "sixfold"));
+    let script = "cp $0 sixfold; mkdir -p top/closed; touch top/closed/secret; chown 4242 top top/closed; chmod 0 top/closed";
+    Ran::new(
+        Command::new("sh").args(["-ec", script, crate::support::PROGRAM]).current_dir(cluster.path(0, "")),
+    )
+    .succeeded();
+    for words in [&["seal"][..], &["policy", "--write-behind", "on"]] {
+        let ran = Ran::new(Command::new(&program).args(words).arg(&top).uid(4242).gid(4242));
+        assert!(!ran.text().contains("secret"), "{}", ran.text());
+        ran.failed_with(&["closed", "owner"]);
+    }
+}
+
+#[test]
+fn a_sealed_tree_shows_its_quota_and_is_copied_whole_by_mv() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (work, top) = (cluster.path(0, "work"), cluster.path(0, "work/top"));
+    make_tree(&top);
+    sixfold("quota --bytes 1GiB {}", &[&work]).succeeded();
+    sixfold("seal {}", &[&top]).succeeded();
+    assert!(sixfold("quota {}", &[&top.join("echo")]).succeeded().contains("of 1.1 GB"));
+    let space = rustix::fs::statvfs(top.join("echo")).unwrap();
+    assert_eq!(space.f_blocks * space.f_frsize, 1 << 30);
+    Ran::new(Command::new("mv").arg(&top).arg(cluster.path(0, ""))).failed_with(&[]);
+    assert_eq!(fs::read(cluster.path(0, "top/lib/deep/data")).unwrap(), noise(1, 300_000));
+}
+
+#[test]
+fn pages_of_sealed_files_and_snapshots_wait_out_an_outage() {
+    let cluster = Cluster::up("--sets 1");
+    make_tree(&cluster.path(0, "top"));
+    sixfold("seal {}", &[&cluster.path(0, "top")]).succeeded();
+    cluster.tool("snapshot create a").succeeded();
+    let files = ["top", ".snapshots/a/top"]
+        .map(|top| File::open(cluster.path(1, top).join("lib/deep/data")).unwrap());
+    cluster.kill((0..3).map(Node::Server));
+    let readers = files.map(|file| {
+        let mut last = [0];
+        thread::spawn(move || file.read_exact_at(&mut last, 299_999).map(|()| last[0]))
+    });
+    thread::sleep(4 * sixfold_protocol::timing::OUTAGE_GRACE);
+    cluster.dev("start --servers").succeeded();
+    assert_eq!(readers.map(|reader| reader.join().unwrap().unwrap()), [noise(1, 300_000)[299_999]; 2]);
 }
 
 /// Mount 0 seals and removes, mount 1 keeps changing the tree, and mount 2 keeps looking at it. Mount 3 is the witness.

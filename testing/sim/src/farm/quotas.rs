@@ -194,6 +194,43 @@ fn a_tree_in_use_is_counted_exactly_while_servers_crash_and_lose_their_disks() {
 }
 
 #[test]
+fn nothing_leaves_an_ending_quota_with_its_label() {
+    on_cases(8, |seed| {
+        let mut farm = Farm::new(seed);
+        let mount = farm.mount();
+        let show = farm.add(mount, ROOT, "show", Kind::Directory).unwrap();
+        let sequence = farm.add(mount, show, "sequence", Kind::Directory).unwrap();
+        let shots =
+            Vec::from_iter((0..200).map(|it| farm.add(mount, sequence, it, Kind::Directory).unwrap()));
+        for dir in [show, sequence] {
+            farm.limit(mount, dir, None, Some(1000));
+            farm.counted(mount, dir);
+        }
+        farm.quota(mount, sequence, Order::Remove).unwrap();
+        farm.answer(mount, async move |client| {
+            let move_up = async |number: usize| {
+                let name = || Bytes::from(number.to_string());
+                while client.rename(sequence, name(), show, name(), Rename::Replace).await.is_err() {
+                    client.sleep(MILLISECOND).await;
+                }
+            };
+            for number in 0..200 {
+                move_up(number).await;
+            }
+        });
+        farm.pass(10 * SECOND);
+        let strays = farm.attempt(mount, async move |client| {
+            let (outer, mut strays) = (client.project_of(show).await?, 0);
+            for shot in shots {
+                strays += usize::from(client.project_of(shot).await? != outer);
+            }
+            Ok(strays)
+        })?;
+        if strays == 0 { Ok(()) } else { Err(format!("{strays} folders have kept the old label")) }
+    });
+}
+
+#[test]
 fn a_quota_ends_with_its_tree() {
     let mut farm = Farm::new(0);
     let mount = farm.mount();

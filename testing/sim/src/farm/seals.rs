@@ -5,8 +5,9 @@ use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
 
+use sixfold_fs::identity::{Identity, Privileges};
 use sixfold_fs::inode::Attrs;
-use sixfold_fs::ops::{Seal, SetAttrs};
+use sixfold_fs::ops::{Seal, SetAttrs, SetSeal};
 use sixfold_fs::subtree::Subtree;
 use sixfold_fs::{Error, Rename, tree};
 
@@ -151,5 +152,101 @@ fn what_is_sealed_never_changes_and_stopped_work_can_be_begun_again() {
         let admin = farm.admin();
         let problems = farm.attempt(admin, async |client| tree::check(&client, &|_| {}).await)?.problems;
         if problems.is_empty() { Ok(()) } else { Err(format!("{problems:?}")) }
+    });
+}
+
+const ANN: u32 = 1000;
+const BOB: u32 = 1001;
+
+fn as_user(client: &Client, uid: u32) -> Client {
+    client.acting_as(Identity { uid, gid: uid, privileges: Privileges::Known(Arc::default()) })
+}
+
+/// Makes a chain of inodes that are a user's, each in the one before.
+async fn chain(
+    client: &Client,
+    mut dir: InodeId,
+    uid: u32,
+    links: &[(&'static str, Kind)],
+) -> Result<Vec<InodeId>> {
+    let mut made = Vec::new();
+    for &(name, kind) in links {
+        dir = create(client, dir, name, kind).await?;
+        client.set_attrs(dir, SetAttrs { uid: Some(uid), ..SetAttrs::default() }).await?;
+        made.push(dir);
+    }
+    Ok(made)
+}
+
+const FOLDER_WITH_A_FILE: [(&str, Kind); 2] = [("folder", Kind::Directory), ("file", Kind::File)];
+
+#[test]
+fn a_seal_that_a_race_refuses_leaves_nothing_closed() {
+    let refusals = &Mutex::new(0);
+    on_cases(40, |seed| {
+        let mut farm = Farm::new(seed);
+        let anns = farm.make(async |client| {
+            chain(&client, ROOT, BOB, &FOLDER_WITH_A_FILE).await?;
+            let mut anns = chain(&client, ROOT, ANN, &[("ann", Kind::Directory); 8]).await?;
+            for dir in anns.clone() {
+                anns.push(chain(&client, dir, ANN, &[("file", Kind::File)]).await?[0]);
+            }
+            Ok(anns)
+        });
+        let (top, drop_box, [sealer, mover]) = (anns[0], anns[3], [farm.mount(), farm.mount()]);
+        let sealed = farm.start(sealer, async move |client| {
+            Subtree { client: &as_user(&client, ANN), top, goes_on: &|| true }.seal().await.is_ok()
+        });
+        farm.pass(seed as u32 * 3 * MILLISECOND);
+        let moved = farm.answer(mover, async move |client| {
+            client.rename(ROOT, "folder".into(), drop_box, "folder".into(), Rename::Replace).await
+        });
+        let is_sealed = farm.wait(sealed, 60 * SECOND).expect("the seal ends");
+        assert_ne!(is_sealed, moved.is_ok());
+        *refusals.lock().unwrap() += usize::from(!is_sealed);
+        for inode in anns {
+            let attrs = farm.attempt(mover, async move |client| client.stat(inode).await)?;
+            if attrs.is_being_sealed || (attrs.seal != Seal::None) != is_sealed {
+                return Err(format!("sealed: {is_sealed}, but {attrs:?}"));
+            }
+        }
+        Ok(())
+    });
+    assert!(*refusals.lock().unwrap() > 0);
+}
+
+#[test]
+fn a_removal_spares_anothers_folder_that_was_never_made_a_part_of_the_tree() {
+    for seal_of_bobs in [Seal::None, Seal::Top] {
+        Farm::new(0).make(async move |client| {
+            let anns =
+                chain(&client, ROOT, ANN, &[("top", Kind::Directory), ("box", Kind::Directory)]).await?;
+            let bobs = chain(&client, anns[1], BOB, &FOLDER_WITH_A_FILE).await?;
+            client.apply(bobs[0], SetSeal(seal_of_bobs)).await?;
+            client.apply(anns[0], SetSeal(Seal::Top)).await?;
+            let tree = Subtree { client: &as_user(&client, ANN), top: anns[0], goes_on: &|| true };
+            client.set_attrs(ROOT, SetAttrs { mode: Some(0o777), ..SetAttrs::default() }).await?;
+            let stopped = tree.remove(ROOT, "top".into()).await.unwrap_err();
+            assert_eq!((&stopped.path[..], stopped.cause), (&b"box/folder"[..], Error::NotPermitted));
+            assert_eq!(client.stat(bobs[1]).await?.links, 1);
+            assert_eq!(client.stat(anns[0]).await?.seal, Seal::Top);
+            assert!(!client.stat(anns[1]).await?.is_closed());
+            Subtree { client: &client, ..tree }.remove(ROOT, "top".into()).await.map_err(|it| it.cause)
+        });
+    }
+}
+
+#[test]
+fn a_tree_around_an_interrupted_removal_is_not_sealed() {
+    Farm::new(0).make(async |client| {
+        let dirs = chain(&client, ROOT, 0, &[("tree", Kind::Directory); 3]).await?;
+        let [outer, inner] =
+            [dirs[0], dirs[1]].map(|top| Subtree { client: &client, top, goes_on: &|| true });
+        inner.seal().await.unwrap();
+        client.apply(inner.top, SetSeal(Seal::Ending)).await?;
+        assert_eq!(outer.seal().await.unwrap_err().cause, Error::StaleName(inner.top));
+        assert!(!client.stat(outer.top).await?.is_closed());
+        inner.remove(outer.top, "tree".into()).await.unwrap();
+        outer.seal().await.map_err(|it| it.cause)
     });
 }

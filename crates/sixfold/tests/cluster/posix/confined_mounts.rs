@@ -5,12 +5,13 @@ use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::time::{Duration, Instant};
 
-use rustix::fs::Access;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use rustix::fs::{Access, AtFlags, OFlags};
 use rustix::io::Errno;
 
 use super::extra_mount::ExtraMount;
 use super::{errno, may_switch_user, shell};
+use crate::gateways::Handle;
 use crate::restores::{make_dir, two_sets_with};
 use crate::support::{Cluster, Node, sixfold};
 
@@ -79,6 +80,76 @@ fn a_squashed_root_is_not_told_that_it_may_write_to_a_directory_that_it_may_only
         rustix::fs::access(mount.path.join("dir"), Access::WRITE_OK).is_err(),
         "root has passed the check"
     );
+}
+
+#[test]
+fn a_handle_of_a_cached_file_leads_out_of_no_subfolder() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 2 --mounts 1");
+    let whole = cluster.path(0, "");
+    shell(&whole, "mkdir -p show/shot/tools archive; cd show; touch lone moved shot/deep shot/tools/sealed");
+    sixfold("seal {}", &[&whole.join("show/shot/tools")]).succeeded();
+    let mount = ExtraMount::start(&cluster, &["--subfolder", "show"]);
+    let (top, opened) = (File::open(&mount.path).unwrap(), File::open(mount.path.join("shot/deep")).unwrap());
+    let names = ["moved", "lone", "shot/deep", "shot/tools/sealed", "shot/tools"];
+    let [moved, outside @ ..] = names.map(|name| Handle::of(&mount.path.join(name)));
+    let paths = outside.each_ref().map(|handle| handle.open_beside(&top, libc::O_PATH).unwrap());
+    outside.iter().for_each(|handle| drop(handle.open(&mount.path).unwrap()));
+    shell(&whole, "mv show/lone show/shot archive; mkdir show/new; mv show/moved show/new");
+
+    assert_eq!(moved.read(&mount.path).as_deref(), Ok(""));
+    for (handle, name) in outside.iter().zip(&names[1..]) {
+        assert_eq!(handle.open(&mount.path).err(), Some(Some(libc::ESTALE)), "{name}");
+    }
+    let lone = format!("/proc/self/fd/{}", paths[0].as_raw_fd());
+    assert_eq!(errno(fs::metadata(&lone)), Errno::STALE);
+    assert_eq!(rustix::fs::chmod(&lone, 0o777.into()), Err(Errno::STALE));
+    assert_eq!(rustix::fs::linkat(&top, &lone, &top, "back", AtFlags::SYMLINK_FOLLOW), Err(Errno::STALE));
+    opened.metadata().unwrap();
+}
+
+/// The handle of a node that another user has had the kernel look up, beneath a directory that is closed to root.
+fn handle_of_anothers(mount: &ExtraMount, name: &str) -> (Handle, File) {
+    let find = || {
+        rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(5)).unwrap();
+        let path = mount.path.join(name);
+        (Handle::of(&path), rustix::fs::open(&path, OFlags::PATH, 0.into()).unwrap().into())
+    };
+    std::thread::scope(|scope| scope.spawn(find).join().unwrap())
+}
+
+#[test]
+fn a_handle_takes_a_squashed_root_to_no_file_in_a_closed_directory() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mount = ExtraMount::start(&cluster, &["--root-squash"]);
+    shell(
+        &cluster.path(0, ""),
+        "mkdir -p private/tools; touch private/{notes,tools/sealed}; chown 5 private; chmod 700 private",
+    );
+    sixfold("seal {}", &[&cluster.path(0, "private/tools")]).succeeded();
+    cluster.tool("snapshot create a").succeeded();
+    for name in ["private/notes", "private/tools/sealed", ".snapshots/a/private/notes"] {
+        let (handle, _cached) = handle_of_anothers(&mount, name);
+        assert_eq!(handle.read(&mount.path), Err(Some(libc::ESTALE)), "{name}");
+    }
+}
+
+#[test]
+#[ignore = "known issue: root-squash-leaks"]
+fn a_handle_takes_a_squashed_root_to_no_directory_in_a_closed_one() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mount = ExtraMount::start(&cluster, &["--root-squash"]);
+    shell(&cluster.path(0, ""), "mkdir -p private/open; chown 5 private; chmod 700 private");
+    let (handle, _cached) = handle_of_anothers(&mount, "private/open");
+    assert!(handle.open(&mount.path).is_err(), "root has opened the directory");
 }
 
 #[test]

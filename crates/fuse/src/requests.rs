@@ -25,11 +25,11 @@ use crate::frozen::is_frozen;
 use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::order::Lock;
-use crate::permits::PERMIT;
 use crate::quotas::QUOTA;
 use crate::reply::{DirectRead, PageIn};
 use crate::sealed::Timed;
 use crate::snapshots::{is_folder, or_folder};
+use crate::warrants::WARRANT;
 use crate::{attrs, kernel};
 
 /// Takes the requests that the session reads.
@@ -236,8 +236,8 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool,
         reply: ReplyEmpty,
     ) {
-        if name == PERMIT {
-            self.mount.permits.note(Requester::of(request), self.mount.inode_behind(ino), value);
+        if name == WARRANT {
+            self.mount.warrants.note(Requester::of(request), self.mount.inode_behind(ino), value);
             return reply.error(Errno::ENODATA);
         }
         self.on_inode("setxattr", request, ino, reply, |inode| {

@@ -61,6 +61,15 @@ fn no_command_changes_the_volume_through_a_read_only_mount_point() {
 }
 
 #[test]
+#[ignore = "known issue: order-passes-an-inner-bind"]
+fn a_program_that_does_not_look_seals_no_tree_with_a_read_only_bind_in_it() {
+    let steps = r#"
+        mkdir -p at/tree/part; mount --bind -o ro at/tree/part at/tree/part
+        works unshare --mount sh -c 'mount -t tmpfs none /proc; sixfold seal at/tree >&2'"#;
+    assert_eq!(run("defaults", steps), "no ", "the read-only part is sealed");
+}
+
+#[test]
 fn a_second_mount_succeeds_only_if_it_asks_for_what_is_there() {
     let steps = r#"
         works mount "$PWD/at"

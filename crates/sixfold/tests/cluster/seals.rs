@@ -219,6 +219,19 @@ fn pages_of_sealed_files_and_snapshots_wait_out_an_outage() {
     assert_eq!(readers.map(|reader| reader.join().unwrap().unwrap()), [noise(1, 300_000)[299_999]; 2]);
 }
 
+#[test]
+#[ignore = "known issue: stale-sealed-tree"]
+fn a_program_inside_a_removed_tree_finds_nothing_there() {
+    let cluster = Cluster::up("--sets 1");
+    make_tree(&cluster.path(0, "top"));
+    sixfold("seal {}", &[&cluster.path(0, "top")]).succeeded();
+    let lib = File::open(cluster.path(1, "top/lib")).unwrap();
+    let is_found = || statat(&lib, "deep/data", AtFlags::empty()).is_ok();
+    assert!(is_found() && is_found());
+    sixfold("seal --remove {}", &[&cluster.path(0, "top")]).succeeded();
+    assert!(!is_found(), "the removed file is still shown");
+}
+
 /// Mount 0 seals and removes, mount 1 keeps changing the tree, and mount 2 keeps looking at it. Mount 3 is the witness.
 #[test]
 fn no_kernel_keeps_anything_stale_through_kills_and_pauses() {

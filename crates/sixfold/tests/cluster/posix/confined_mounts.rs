@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::time::{Duration, Instant};
 
@@ -108,6 +109,22 @@ fn a_handle_of_a_cached_file_leads_out_of_no_subfolder() {
     assert_eq!(rustix::fs::chmod(&lone, 0o777.into()), Err(Errno::STALE));
     assert_eq!(rustix::fs::linkat(&top, &lone, &top, "back", AtFlags::SYMLINK_FOLLOW), Err(Errno::STALE));
     opened.metadata().unwrap();
+}
+
+#[test]
+#[ignore = "known issue: tops-share-a-handle"]
+fn the_handle_of_a_subfolders_top_opens_no_other_directory() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    shell(&cluster.path(0, ""), "mkdir show");
+    let mount = ExtraMount::start(&cluster, &["--subfolder", "show"]);
+    let opened = Handle::of(&mount.path).open(&cluster.path(0, "")).map(|dir| dir.metadata().unwrap().ino());
+    assert!(
+        opened.is_err() || opened == Ok(mount.path.metadata().unwrap().ino()),
+        "another directory has opened"
+    );
 }
 
 /// The handle of a node that another user has had the kernel look up, beneath a directory that is closed to root.

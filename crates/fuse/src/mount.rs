@@ -38,7 +38,7 @@ pub(crate) struct Mount {
     pub(crate) serves_hidden_calls: bool,
     pub(crate) is_read_only: bool,
     pub(crate) orders: crate::orders::Running,
-    pub(crate) warrants: crate::warrants::Warrants,
+    pub(crate) clearances: crate::clearances::Clearances,
     /// When every file lock was last seen to stand.
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,
     /// Present if calls wait through any outage.
@@ -105,7 +105,7 @@ impl Mount {
             serves_hidden_calls,
             is_read_only: read_only,
             orders: Default::default(),
-            warrants: Default::default(),
+            clearances: Default::default(),
             locks_stood_at: Mutex::default(),
             hard: OnceLock::new(),
         })

@@ -17,11 +17,11 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashSet;
 
 use crate::caller::Requester;
+use crate::clearances::ask_clearance;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::failure::Result;
 use crate::mount::Mount;
 use crate::reply::Reply;
-use crate::warrants::ask_warrant;
 
 /// The order and its answer are each a text in one buffer, which a zero ends.
 const BUFFER_BYTES: usize = 8192;
@@ -51,13 +51,13 @@ impl Order {
         };
         loop {
             if *self != Self::Show {
-                ask_warrant(top, &text)?;
+                ask_clearance(top, &text)?;
             }
             if let Self::Remove(name) = self {
-                // A tree that is being removed cannot be opened, and needs no warrant.
+                // A tree that is being removed cannot be opened, and needs no clearance.
                 let open = |how| openat(top, name, how | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty());
                 let tree = open(OFlags::DIRECTORY).or_else(|_| open(OFlags::PATH));
-                tree.map_or(Ok(()), |tree| ask_warrant(&tree, &text))?;
+                tree.map_or(Ok(()), |tree| ask_clearance(&tree, &text))?;
             }
             let mut buffer = [0; BUFFER_BYTES];
             buffer.get_mut(..text.len()).ok_or(io::ErrorKind::InvalidFilename)?.copy_from_slice(&text);
@@ -207,7 +207,7 @@ impl Mount {
                     }
                 }
                 // The tree may be a read-only mount point in a directory that is not.
-                if !self.warrants.take(caller, top, text) && attrs.seal != Seal::Ending {
+                if !self.clearances.take(caller, top, text) && attrs.seal != Seal::Ending {
                     return Ok(Err("the mount is read-only".into()));
                 }
                 Subtree { client, top, goes_on }.remove(inode, bytes(&name)).await?;

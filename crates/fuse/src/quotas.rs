@@ -10,11 +10,11 @@ use sixfold_fs::quotas::{self, Order, Report};
 use sixfold_protocol::{InodeId, wire};
 
 use crate::caller::Requester;
+use crate::clearances::ask_clearance;
 use crate::dispatch::Dispatcher;
 use crate::failure::Result;
 use crate::mount::Mount;
 use crate::reply::Reply;
-use crate::warrants::ask_warrant;
 
 /// It holds the length of an encoded [`Order`] in one byte, and then that order. It comes back with a [`Report`].
 type Buffer = [u8; 8192];
@@ -26,7 +26,7 @@ pub(crate) const QUOTA: u32 = libc::_IOWR::<Buffer>(b'Q' as u32, 1) as u32;
 pub fn order_quota(dir: &File, order: Order) -> io::Result<Report> {
     let (mut buffer, is_change, order): (Buffer, _, _) = ([0; _], is_change(order), wire::encode(&order));
     if is_change {
-        ask_warrant(dir, &order)?;
+        ask_clearance(dir, &order)?;
     }
     buffer[0] = order.len() as u8;
     buffer[1..][..order.len()].copy_from_slice(&order);

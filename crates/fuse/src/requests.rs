@@ -18,6 +18,7 @@ use sixfold_fs::inode::{FileLock, Kind};
 use sixfold_fs::ops::Seal;
 
 use crate::caller::Requester;
+use crate::clearances::CLEARANCE;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::exports::{HandleReply, is_for_handle};
 use crate::fd_keeper::{MAY_PASS, Question};
@@ -29,7 +30,6 @@ use crate::quotas::QUOTA;
 use crate::reply::{DirectRead, PageIn};
 use crate::sealed::Timed;
 use crate::snapshots::{is_folder, or_folder};
-use crate::warrants::WARRANT;
 use crate::{attrs, kernel};
 
 /// Takes the requests that the session reads.
@@ -236,8 +236,8 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool,
         reply: ReplyEmpty,
     ) {
-        if name == WARRANT {
-            self.mount.warrants.note(Requester::of(request), self.mount.inode_behind(ino), value);
+        if name == CLEARANCE {
+            self.mount.clearances.note(Requester::of(request), self.mount.inode_behind(ino), value);
             return reply.error(Errno::ENODATA);
         }
         self.on_inode("setxattr", request, ino, reply, |inode| {

@@ -6,7 +6,7 @@
 
 **Cause.** Linux does not guard an `ioctl` by the flags of its caller's mount, and the mount knew only the option with which it had started.
 
-**Fix.** Both `ioctl`s pass `on_command`, which demands a [warrant](../../decisions/warrants.md) for any change. A removal needs one for the tree as well as for the directory above.
+**Fix.** Both `ioctl`s pass `on_command`, which demands a [clearance](../../decisions/clearances.md) for any change. A removal needs one for the tree as well as for the directory above.
 
 **What is left.** A read-only bind further down in a writable tree is looked for only by the command, in its own table of mounts. A program that sends the order itself passes that, if its user owns all of the tree.
 

@@ -1,7 +1,7 @@
 //! Keeps a command from changing the volume through a read-only mount point.
 //!
 //! Linux passes an `ioctl` on whatever the flags of its caller's mount are, and no request tells them. But it refuses to set an
-//! extended attribute there. So a command first sets [`WARRANT`] to its order, which stores nothing and gets it a **warrant**
+//! extended attribute there. So a command first sets [`CLEARANCE`] to its order, which stores nothing and gets it a **clearance**
 //! for that order. The order cannot go that way itself, since the kernel locks the inode for the call.
 
 use std::collections::VecDeque;
@@ -24,29 +24,29 @@ use crate::mount::Mount;
 use crate::reply::Reply;
 
 /// The kernel asks for no rights to an attribute in this namespace.
-pub(crate) const WARRANT: &str = "system.sixfold.warrant";
-/// A warrant is used by its thread's next call, unless that thread is killed.
+pub(crate) const CLEARANCE: &str = "system.sixfold.clearance";
+/// A clearance is used by its thread's next call, unless that thread is killed.
 const UNUSED_MAX: usize = 4096;
 
 /// Must come just before an `order` that changes anything is given. It fails only on a read-only mount.
-pub(crate) fn ask_warrant(file: impl AsFd, order: &[u8]) -> io::Result<()> {
+pub(crate) fn ask_clearance(file: impl AsFd, order: &[u8]) -> io::Result<()> {
     use rustix::io::Errno;
     // No other file system has such an attribute to replace.
-    let asked = match fsetxattr(&file, WARRANT, order, XattrFlags::REPLACE) {
+    let asked = match fsetxattr(&file, CLEARANCE, order, XattrFlags::REPLACE) {
         Err(Errno::BADF) => {
             let path = format!("/proc/self/fd/{}", file.as_fd().as_raw_fd());
-            setxattr(path, WARRANT, order, XattrFlags::REPLACE)
+            setxattr(path, CLEARANCE, order, XattrFlags::REPLACE)
         }
         asked => asked,
     };
     if asked == Err(Errno::ROFS) { Err(Errno::ROFS.into()) } else { Ok(()) }
 }
 
-/// The digests of the warrants that have not been used.
+/// The digests of the clearances that have not been used.
 #[derive(Default)]
-pub(crate) struct Warrants(Mutex<VecDeque<u64>>);
+pub(crate) struct Clearances(Mutex<VecDeque<u64>>);
 
-impl Warrants {
+impl Clearances {
     pub(crate) fn note(&self, caller: Requester, inode: InodeId, order: &[u8]) {
         self.take(caller, inode, order);
         let unused = &mut *self.0.lock();
@@ -54,7 +54,7 @@ impl Warrants {
         unused.push_front(digest(caller, inode, order));
     }
 
-    /// Uses a warrant up, and says whether there was one.
+    /// Uses a clearance up, and says whether there was one.
     pub(crate) fn take(&self, caller: Requester, inode: InodeId, order: &[u8]) -> bool {
         let (unused, wanted) = (&mut *self.0.lock(), digest(caller, inode, order));
         unused.iter().position(|it| *it == wanted).and_then(|index| unused.remove(index)).is_some()
@@ -78,12 +78,12 @@ impl Dispatcher {
     ) where
         T: Future<Output = Result<R::Value>> + Send + 'static,
     {
-        let Mount { warrants, is_read_only, .. } = &*self.mount;
-        let is_warranted =
-            |order| warrants.take(Requester::of(request), self.mount.inode_behind(node), order);
+        let Mount { clearances, is_read_only, .. } = &*self.mount;
+        let is_cleared =
+            |order| clearances.take(Requester::of(request), self.mount.inode_behind(node), order);
         match change {
             _ if self.mount.is_in_a_snapshot(node) => reply.fail(Errno::EROFS),
-            Some(order) if !is_warranted(order) || *is_read_only => reply.fail(Errno::EROFS),
+            Some(order) if !is_cleared(order) || *is_read_only => reply.fail(Errno::EROFS),
             Some(_) if is_frozen(node) => reply.fail(Errno::EPERM),
             _ => self.on_node(call, request, node, reply, task),
         }

@@ -12,5 +12,5 @@ Status: current.
 | Send the order as an extended attribute | The kernel guards that, but locks the directory for as long as the order takes, and returns no text |
 | **Set an attribute first, and then send the `ioctl`** | Built |
 
-The mount stores no attribute. It notes a **warrant** for that user, thread, inode and order, which one `ioctl` uses up. Whoever can get one could have given the order through that writable mount anyway.
+The mount stores no attribute. It notes a **clearance** for that user, thread, inode and order, which one `ioctl` uses up. Whoever can get one could have given the order through that writable mount anyway.
 The call fails with `ENODATA`, so no time moves and no watcher hears of it. None of the other options was built.

@@ -1,6 +1,10 @@
 <!-- Written by scripts/generate-docs. Edit the files in journal/, and run it. -->
 # Bugs: commands, formats and upgrades
 
+## Behind a known issue or a limit
+
+- [`status` forgot the files beyond repair at a restart](status-forgets-damage.md)
+
 ## The others
 
 - [`backup close` deleted a rescued folder named `client`](backup-close-deletes-rescued-files.md)
@@ -8,6 +12,7 @@
 - [A backup from different moments opened, and failed its readers without a word](backup-unreadable.md)
 - [Some commands failed when they were run again](commands-not-repeatable.md)
 - [A damaged index does not raise `SixfoldDiskIsDamaged`](damaged-index-raises-no-alert.md)
+- [`drive add` took a bare mount point, and `drive drain` refused a converted folder](drive-commands-misjudge-folders.md)
 - [`evict` reported a failure while two servers were down](evict-fails-with-two-down.md)
 - [The reason for a server's end was not its last line](fatal-reason-was-not-the-last-line.md)
 - [A salvage forecast no loss from stores that had lost their fragments](forecast-ignores-damage.md)
@@ -28,7 +33,6 @@
 - [`volume show` published a slip in the volume file](show-publishes-a-hand-edit.md)
 - [A full set was healthy, and hung disks raised no alert](status-and-alerts-missed-trouble.md)
 - [`status` and the alerts counted servers that could not work](status-counts-servers-that-cannot-work.md)
-- [`status` forgot the files beyond repair at a restart](status-forgets-damage.md)
 - [`status` called a volume safe on old evidence](status-on-old-evidence.md)
 - [`status` said to wait for a folder that needed a salvage](status-says-wait-for-a-salvage.md)
 - [`status` counted a server with an empty or hung disk as a full voter](status-too-hopeful.md)

@@ -12,9 +12,10 @@ use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::snapshot::{READING_PAUSES_AFTER, STAYS_AFTER_READING};
 use sixfold_protocol::timing::{FREED_WITHIN, ROOM_WAIT_MAX};
+use sixfold_protocol::warrant::Doubt;
 use sixfold_protocol::{FRAGMENT, Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
-use super::{Catalog, Snapshot, catalog, cut, expire, held_stripes, reading, tell};
+use super::{Catalog, Snapshot, catalog, cut, expire, held_stripes, reading, tell, warrant};
 use crate::{Client, Result};
 
 /// A server is short of room with less than one part in this many left.
@@ -166,7 +167,16 @@ impl Short {
             return Ok(if may_go_soon { Outlook::NotYet } else { Outlook::Full });
         };
         for Snapshot { era, name, .. } in going {
-            if expire(client, vec![*era], Some(set)).await?.eras().live.contains(era) {
+            let warrant = match warrant(client).await {
+                Ok(warrant) => warrant,
+                // Servers that have just started soon know that they are whole.
+                Err(Doubt::Unproven(_)) if short_for < STUCK_AFTER => return Ok(Outlook::NotYet),
+                Err(doubt) => {
+                    tracing::warn!("no snapshot is deleted to make room on set {set}, because {doubt}");
+                    return Ok(Outlook::Full);
+                }
+            };
+            if expire(client, vec![*era], Some(set), warrant).await?.eras().live.contains(era) {
                 break;
             }
             tracing::warn!("deleted the scheduled snapshot {name}, because set {set} is short of room");

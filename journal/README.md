@@ -123,6 +123,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [What a hot write waits behind, and the questions that the mount no longer asks](decisions/needless-questions.md)
 - [A mount's cache is a share of the memory, on two shelves](decisions/mounts-cache.md)
 - [A seal is an attribute that only rises, and it is laid from the top down](decisions/seals.md)
+- [The kernel says whether an order's mount is writable](decisions/clearances.md)
 - [Write-behind is a buffer above the log, and the log only keeps the lock](decisions/write-behind.md)
 
 **Experiments**

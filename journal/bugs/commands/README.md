@@ -28,6 +28,7 @@
 - [Metrics that idle sockets could silence](metrics-server.md)
 - [A server of 0.2.0 did not learn that it was too old](old-server-runs-on.md)
 - [`backup open` reported success for a backup that was not whole](partial-backup-reports-success.md)
+- [A refused seal left a part of the tree immutable](refused-seal-seals-half.md)
 - [A server that was restarted at once found its port taken](restart-finds-its-port-taken.md)
 - [The guide's loop restarted the next server although `heal` had failed](restart-loop-goes-on.md)
 - [`volume show` published a slip in the volume file](show-publishes-a-hand-edit.md)

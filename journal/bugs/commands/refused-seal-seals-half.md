@@ -10,6 +10,6 @@
 
 **The options.** A better first walk alone leaves every race. A fourth kind of seal would have made seals fall as well as rise, on which kernels rely.
 
-**Cost.** SEALCOST An open for writing reads the leased permissions once more.
+**Cost.** A seal takes three walks and two commits for each inode, where it took two walks and one commit. That is counted, and not timed. An open for writing reads the leased permissions once more.
 
 **Tests.** `a_lock_or_a_new_writer_on_another_machine_refuses_a_seal_whole`, `a_seal_that_a_race_refuses_leaves_nothing_closed`, `a_tree_around_an_interrupted_removal_is_not_sealed`.

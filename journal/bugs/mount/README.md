@@ -16,6 +16,7 @@
 - [Positions stayed wrong after appends had overlapped](racing-appenders.md)
 - [A restart let a running program be overwritten](restart-forgets-a-running-program.md)
 - [Calls on a mapped file take over a second on busy cores](slow-turns-on-busy-cores.md)
+- [A kernel goes on showing a sealed tree that is gone](stale-sealed-tree.md)
 - [A store vanished after another thread's copy or hole](store-after-copy-or-hole.md)
 - [Stores without the lease were lost, and hung a truncation](stores-without-a-lease.md)
 - [Another build of Linux 7.3 failed tests that had passed](two-builds-of-one-kernel.md)
@@ -48,8 +49,10 @@
 - [After `umount -f`, mappings keep their old bytes](forced-unmount-keeps-old-pages.md)
 - [One unmapped id in an access list shut everybody out](foreign-id-in-list-locks-folder.md)
 - [A restarted server forgot the time that it had granted for a sweep](forgotten-sweep-time.md)
+- [Requests about snapshots and sealed files went their own way](frozen-requests-pass-the-meter.md)
 - [Two kinds of call waited for a refresh that could not come](futile-refresh.md)
 - [After a mount has been out of touch](gaps-in-notices.md)
+- [Handles of live files gave `ESTALE`](handles-go-stale.md)
 - [A hidden caller's truncation kept a mapped file from other machines for 5 s](hidden-truncation-keeps-its-lease.md)
 - [A hidden caller's `ftruncate` was refused on one machine](hidden-truncation.md)
 - [A hidden `utimensat` waited 10 s](hidden-utimensat.md)

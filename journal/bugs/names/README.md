@@ -26,6 +26,7 @@
 - [A listing hung while another set was read-only](listing-beside-read-only-set.md)
 - [Another set's outage failed a `mkdir`, and then its parent's listing](mkdir-picks-a-failing-set.md)
 - [A move into a very deep tree never ended](move-into-deep-tree.md)
+- [A folder that was moved while its quota was removed escaped all quotas](moved-folder-escapes-all-quotas.md)
 - [A call waited a second for an intent that was long dead](old-intent-is-waited-for.md)
 - [An `open` could succeed on a file that was deleted, or about to be](open-of-a-doomed-file.md)
 - [After an outage, each abandoned intent cost a second](patience-for-each-intent.md)
@@ -33,6 +34,7 @@
 - [A refused call moved times](refusal-moves-times.md)
 - [Renames of a file kept its `chmod`, its truncation and its locks out](renames-starve-a-file.md)
 - [A reverted home dropped half of a committed change](reverted-home-reuses-vote-slots.md)
+- [`mv` left an empty copy of a sealed tree](sealed-tree-cannot-leave-its-quota.md)
 - [A slow `open` of a name that others keep replacing got `ESTALE`](slow-open-of-a-replaced-name.md)
 - [Readers aborted every attempt of a rename whose victim was in a slow set](slow-set-starves-a-rename.md)
 - [A `stat` depends on another set while a change of names is in doubt](stat-in-doubt.md)

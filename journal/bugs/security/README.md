@@ -4,6 +4,8 @@
 ## Behind a known issue or a limit
 
 - [A listing left out names that have the same hash](colliding-names.md)
+- [A cached file's handle led out of a subfolder, and past root's squashing](handle-leads-out-of-subfolder.md)
+- [A read-only bind could seal and remove a tree](read-only-bind-removes-a-tree.md)
 - [Readers and past mounts leave rows for good](reader-fills-servers.md)
 - [A squashed root passed the checks that only the kernel makes](root-squash-leaks.md)
 - [Two credentials could end each other's sessions](sixteen-bit-identity.md)
@@ -43,6 +45,7 @@
 - [A server that was cut off served a revoked credential](revoked-caller-at-a-cut-off-server.md)
 - [A server that had just started served a revoked credential](revoked-caller-at-a-starting-server.md)
 - [Root obeyed folders that another user controlled](root-trusts-a-named-folder.md)
+- [`seal --remove` deleted another user's private folder](seal-remove-deletes-anothers-files.md)
 - [Revoking a server did not wait for the other sets](server-revoked-in-one-set.md)
 - [Four small openings](small-openings.md)
 - [Two processes passed for one server](two-credentials-for-a-server.md)

@@ -39,6 +39,7 @@ pub(crate) struct Mount {
     pub(crate) is_gateway: bool,
     pub(crate) is_read_only: bool,
     pub(crate) orders: crate::orders::Running,
+    pub(crate) clearances: crate::clearances::Clearances,
     /// When every file lock was last seen to stand.
     pub(crate) locks_stood_at: Mutex<Option<Instant>>,
     /// Present if calls wait through any outage.
@@ -108,6 +109,7 @@ impl Mount {
             is_gateway,
             is_read_only: read_only,
             orders: Default::default(),
+            clearances: Default::default(),
             locks_stood_at: Mutex::default(),
             hard: OnceLock::new(),
         })

@@ -123,6 +123,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [What a hot write waits behind, and the questions that the mount no longer asks](decisions/needless-questions.md)
 - [A mount's cache is a share of the memory, on two shelves](decisions/mounts-cache.md)
 - [A seal is an attribute that only rises, and it is laid from the top down](decisions/seals.md)
+- [The kernel says whether an order's mount is writable](decisions/clearances.md)
 - [Write-behind is a buffer above the log, and the log only keeps the lock](decisions/write-behind.md)
 
 **Experiments**
@@ -335,6 +336,14 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 
 - [Fuzzing the decoder, the servers and the log](experiments/fuzzing.md)
 
+## Samba and NFS
+
+[Its bugs](bugs/gateways/README.md)
+
+**Decisions**
+
+- [Gateways use the mount, and a handle is an inode's id](decisions/gateways.md)
+
 ## Commands, formats and upgrades
 
 [Its bugs](bugs/commands/README.md)
@@ -344,7 +353,6 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [Seeing from the mounts, evicting by lease, and checking a moving tree](decisions/seeing.md)
 - [Commands that check first, and can be run again](decisions/volume-changes.md)
 - [What `mount -o` means](decisions/mount-options.md)
-- [Gateways use the mount, and a handle is an inode's id](decisions/gateways.md)
 - [Formats that can change, and an index used through its public interface](decisions/formats.md)
 - [Format 10, and what a server does with an older store](decisions/old-stores.md)
 - [Levels: upgrades without a stop](decisions/levels.md)

@@ -56,6 +56,8 @@ pub(crate) struct NodeRecord {
 
     /// The highest that any read has found.
     pub(crate) seal: Seal,
+    /// The last names by which the kernel has reached it. Only a gateway keeps them.
+    pub(crate) last_names: Option<Arc<[crate::ops::Place]>>,
     /// Absent while the node is idle.
     pub(crate) pages: Option<Arc<Pages>>,
     /// Absent until the first reply with attributes.
@@ -74,6 +76,7 @@ impl NodeRecord {
             ctime: None,
             link: None,
             seal: Seal::None,
+            last_names: None,
             pages: None,
             copy: None,
         }
@@ -184,10 +187,11 @@ impl NodeTable {
             .any(|(known, seen_at)| known == ctime && seen_at <= since)
     }
 
-    fn add(&mut self, inode: InodeId, naming: Naming) -> INodeNo {
+    /// A [handle](crate::exports) has the inode's own number, so a node that `is_private` leaves that to another.
+    fn add(&mut self, inode: InodeId, naming: Naming, is_private: bool) -> INodeNo {
         let records = self.by_inode.entry(inode).or_insert_with(|| Vec::with_capacity(1));
         let mut number = INodeNo(inode.0);
-        if !records.is_empty() {
+        if is_private || records.iter().any(|record| record.number == number) {
             self.aliases_made += 1;
             number = INodeNo(ALIAS_MIN + self.aliases_made);
             self.aliases.insert(number, inode);

@@ -27,7 +27,7 @@ Only the last was built.
 | **Align the stores in the command, and let the servers skip admission** | Chosen |
 
 The command opens one set's stores itself, and compares their inventories. Each inode that differs gets the newest committed version that four folders have, or else the newest of all.
-The rest of its log is settled by the very function that a recovery uses. The stripes that are then on fewer than four folders are counted, so the list of damaged files is exact.
+The rest of its log is settled by the very function that a recovery uses.
 
 The servers skip admission by a hidden flag, with which they delete no file either. The mount's flag keeps its file locks apart from those of the live volume, whose id it has.
 
@@ -37,7 +37,23 @@ No address there is written twice, and a store frees nothing through a link. Tha
 
 The names are checked once the mount is there, so nobody waits for that. They are mended only if they disagree, every set is there, and each has five folders.
 
+## The verdict
+
+At first only the inodes that differed were read. That vouched for [drives that were not there](../bugs/restores/backup-open-vouches-unread.md).
+
+| Option | Why not |
+|---|---|
+| Compare the segments' rows with the drives' lists | Misses drives from a later time, whose segments are as long but have holes |
+| Look for those holes too | Misses a copy that has filled them with zeros, and rot |
+| Read every fragment before the servers start | Keeps the mount away for as long as all the drives take to read |
+| Read each tree through a client | Each lost file takes 24 s to fail, and each snapshot reads all that it shares again |
+| **Ask the servers for each version's fragments, while the mount is there** | Chosen |
+
+It goes through the inodes and not the names, so a stripe that many snapshots share is read once. Only a tree that lacks something is walked, for the paths.
+
+Alignment still copies between stores by itself, and not with the servers' `Copier`. That rebuilds a stripe from four peers and waits for absent ones, which is what a backup cannot do.
+So a second repair remains, but it no longer judges its own work: whatever it spoils, the verdict shows.
+
 ## What it costs
 
-Each store is opened two or three times in place of once, and its whole index is read before the mount appears. A folder that fails this is left out. The command returns only after it has been through all names.
-It exits with 0 if it has named unreadable files, since the backup is open. It reads the data only of files that differ or are known to be damaged, so rot that nobody has met shows when the file is copied.
+Each store is opened two or three times in place of once, and its whole index is read before the mount appears. A folder that fails this is left out. The command returns only after it has been through all names and all data.

@@ -14,6 +14,7 @@
 //! back, so no rename under way passes for a fault. Each step of a mend is one transaction that checks what it
 //! rests on, so a mend may be cut short, or run beside another.
 
+mod contents;
 mod entries;
 mod inventory;
 mod loops;
@@ -28,6 +29,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, SetId};
 
+pub use self::contents::{UNREADABLE_IN_SNAPSHOT_MAX, Unreadable, Unreadables, check_contents};
 pub use self::report::{Event, Fault, Problem, Report, Totals, path_of};
 use self::sieve::Sieve;
 pub use self::snapshot::check_snapshot;
@@ -132,6 +134,11 @@ struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
+    fn new(servers_min: usize, client: &'a Client, goal: Goal<'a>, listener: Listener<'a>) -> Self {
+        let (sieve, report, inherited, twice_named) = Default::default();
+        Self { client, goal, servers_min, listener, sieve, report, inherited, twice_named }
+    }
+
     /// Four servers will do, since five have whatever is committed.
     async fn run(client: &'a Client, goal: Goal<'a>, listener: Listener<'a>) -> Result<Report> {
         Self::run_on(READ_QUORUM, client, goal, listener).await
@@ -143,8 +150,7 @@ impl<'a> Walk<'a> {
         goal: Goal<'a>,
         listener: Listener<'a>,
     ) -> Result<Report> {
-        let (sieve, report, inherited, twice_named) = Default::default();
-        let walk = Self { client, goal, servers_min, listener, sieve, report, inherited, twice_named };
+        let walk = Self::new(servers_min, client, goal, listener);
         walk.sweep().await?;
         let has_suspects = walk.sieve.lock().has_suspects();
         if has_suspects {

@@ -6,7 +6,9 @@
 
 mod align;
 mod folder;
+mod lacks;
 mod review;
+mod snapshots;
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
@@ -193,7 +195,7 @@ fn open(opening: &Opening) -> Result<()> {
     })?;
     say(format_args!("The backup of volume {} is mounted at {}, read-only.", backup.volume, mount.display()));
     say(format_args!("It ends with set {}. Any files on later sets cannot be read.", backup.sets - 1));
-    say("Going through its names. You can copy files meanwhile, and Ctrl-C leaves it open.");
+    say("Reading all of it, to see what it lacks. You can copy files meanwhile, and Ctrl-C leaves it open.");
     drop(cluster);
     let is_whole =
         review.finish(&survey).context("the backup is open, but not all of it could be checked")?;

@@ -13,6 +13,7 @@
 - [The reason for a server's end was not its last line](fatal-reason-was-not-the-last-line.md)
 - [A salvage forecast no loss from stores that had lost their fragments](forecast-ignores-damage.md)
 - [A salvage that left a set empty forecast no loss](forecast-of-an-empty-set.md)
+- [The manual's steps left drives out, and did not fit the package](guides-ignore-drives-and-the-package.md)
 - [`heal` waited without saying why](heal-does-not-say-why.md)
 - [Opening a backup in place destroyed a version, and three smaller faults](in-place-open-destroys-a-version.md)
 - [One credential could take more memory than a server had](limits-beyond-the-memory.md)

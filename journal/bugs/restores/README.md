@@ -12,6 +12,8 @@
 
 - [One lie about one inode stopped a set in which nobody had restarted](a-fork-stops-a-running-set.md)
 - [A server remembered a commit that another set had lost](a-server-remembers-a-lost-commit.md)
+- [`backup open` spoiled snapshots that its folders had](backup-open-spoils-snapshots.md)
+- [`backup open` called a backup whole without reading it](backup-open-vouches-unread.md)
 - [A backup that was copied over the data folders restored nothing](backup-over-a-store.md)
 - [Four faults that stay](beyond-a-salvage.md)
 - [Creates failed when the counter's numbers were of no use](creates-without-the-counter.md)

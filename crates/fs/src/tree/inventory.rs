@@ -86,7 +86,7 @@ impl Walk<'_> {
         }
     }
 
-    async fn ask_set<T>(
+    pub(super) async fn ask_set<T>(
         &self,
         set: SetId,
         query: Query,

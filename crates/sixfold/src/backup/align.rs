@@ -3,45 +3,27 @@
 //! Live servers wait for an absent peer whenever it might know better. In a backup none will come, and the folders may be
 //! from different moments. So each inode gets the newest committed version that four folders have. If there is none, it gets
 //! the newest of all: one folder has the whole of its metadata and items, and only the stripes that differ are lost.
+//! On its way there, a folder passes through each version that a [snapshot](super::snapshots) has, and keeps it.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use sixfold_log::recovery::{Promises, decide, is_in_sync};
 use sixfold_protocol::entry::{LogEntry, Redundancy, ReplicaState};
-use sixfold_protocol::id::Era;
 use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::message::Promise;
-use sixfold_protocol::snapshot::Eras;
-use sixfold_protocol::{
-    BootId, DATA_FRAGMENTS, InodeId, READ_QUORUM, SET_SIZE, STRIPE, TermId, Version, code,
-};
+use sixfold_protocol::{BootId, InodeId, READ_QUORUM, SET_SIZE, TermId, Version, code};
 use sixfold_store::{Replica, WalRecord};
 
 use super::folder::Folder;
+use super::snapshots::{give_history, history_before};
 use crate::process::Progress;
 
-/// How many stripes are read at once.
-const STEP: u64 = 1024;
-
-/// What a file lacks in a backup.
-pub(super) enum Lack {
-    /// So many bytes are in stripes that cannot be decoded.
-    Bytes(u64),
-    /// A write may have been acknowledged, but cannot be decoded. The file reads as it was before.
-    LastWrite,
-}
-
-/// The `folders` are four or more, of one set, and none has lost data.
-pub(super) fn align(folders: &mut [Folder], progress: &mut Progress) -> Result<BTreeMap<InodeId, Lack>> {
-    let (mut lacks, mut count, set) = (BTreeMap::new(), 0_u64, folders[0].server.set());
-    align_eras(folders)?;
-    let known_damage = folders
-        .iter_mut()
-        .flat_map(|it| std::iter::from_fn(|| it.store.poll_damaged().or_else(|| it.store.poll_owed())));
-    let damaged = BTreeSet::from_iter(known_damage.map(|(inode, _)| inode));
+/// The `folders` are four or more, of one set, agree on the eras, and none has lost data. Returns the inodes whose last
+/// write may have been acknowledged, but cannot be decoded. They read as they were before.
+pub(super) fn align(folders: &mut [Folder], progress: &mut Progress) -> Result<BTreeSet<InodeId>> {
+    let (mut cut_short, mut count, set) = (BTreeSet::new(), 0_u64, folders[0].server.set());
     let mut cursor = Cursor::over_all_buckets();
     while let Some(scope) = cursor.scope() {
         let page = |it: &mut Folder| it.store.inventory(it.store.inventory_rows(scope.clone()).load()?);
@@ -50,35 +32,21 @@ pub(super) fn align(folders: &mut [Folder], progress: &mut Progress) -> Result<B
         for inode in BTreeSet::from_iter(pages.iter().flat_map(|page| page.inodes.keys().copied())) {
             let states =
                 Vec::from_iter(pages.iter().map(|it| it.inodes.get(&inode).copied().unwrap_or_default()));
-            if damaged.contains(&inode) || !states.iter().all(|it| is_in_sync(it, states[0].committed)) {
-                let lack = align_inode(folders, inode, damaged.contains(&inode));
-                lacks.extend(lack.with_context(|| format!("inode {inode}"))?.map(|lack| (inode, lack)));
+            if !states.iter().all(|it| is_in_sync(it, states[0].committed))
+                && !align_inode(folders, inode).with_context(|| format!("inode {inode}"))?
+            {
+                cut_short.insert(inode);
             }
             count += 1;
             progress.tell(|| format!("comparing the folders: {count} inodes of set {set} so far"));
         }
         folders.iter_mut().try_for_each(Folder::sync)?;
     }
-    Ok(lacks)
+    Ok(cut_short)
 }
 
-/// A snapshot that was taken after three of six folders had been copied is not in the backup.
-fn align_eras(folders: &mut [Folder]) -> Result<()> {
-    let mut known = Vec::from_iter(folders.iter().map(|folder| folder.store.ledger().eras().clone()));
-    known.sort_by_key(|eras| Reverse(eras.newest));
-    let (all, ended) =
-        (known.iter().fold(Eras::default(), |all, it| all.joined_with(it)), known[READ_QUORUM - 1].newest);
-    if ended == all.newest {
-        return Ok(());
-    }
-    let live = (0..ended.0).map(Era).filter(|era| !all.is_dead(*era)).collect();
-    let eras = Eras { decided: all.decided.max(all.newest), live, ..all };
-    folders
-        .iter_mut()
-        .try_for_each(|it| it.log(InodeId::counter(it.server.set()), WalRecord::Eras(eras.clone())))
-}
-
-fn align_inode(folders: &mut [Folder], inode: InodeId, is_damaged: bool) -> Result<Option<Lack>> {
+/// Returns as [`settle_tail`] does.
+fn align_inode(folders: &mut [Folder], inode: InodeId) -> Result<bool> {
     let copies = folders.iter_mut().map(|folder| folder.copy(inode)).collect::<Result<Vec<_>>>()?;
     let holds = |copy: &Replica, version| !copy.replica_state.partial && copy.holds(version);
     let is_on_four = |version| copies.iter().filter(|copy| holds(copy, version)).count() >= READ_QUORUM;
@@ -86,27 +54,25 @@ fn align_inode(folders: &mut [Folder], inode: InodeId, is_damaged: bool) -> Resu
     let committed = |place: usize| copies[place].replica_state.committed;
 
     let Some(source) = whole().max_by_key(|&it| (is_on_four(committed(it)), committed(it))) else {
-        return Ok(None);
+        return Ok(true);
     };
-    let version = committed(source);
+    let (version, metadata) = (committed(source), &copies[source].metadata);
+    let history = history_before(metadata.tag.era, inode, folders, &copies)?;
     let lacking = whole().filter(|&place| copies[place].replica_state.last == Version::ZERO).count();
-    if lacking >= READ_QUORUM || copies[source].is_tombstone() {
-        return folders.iter_mut().try_for_each(|folder| folder.log(inode, WalRecord::Erase)).map(|()| None);
+    if lacking >= READ_QUORUM || copies[source].is_deleted() && history.is_empty() {
+        return folders.iter_mut().try_for_each(|folder| folder.log(inode, WalRecord::Erase)).map(|()| true);
     }
-    for (place, copy) in copies.iter().enumerate().filter(|(place, _)| *place != source) {
-        let [folder, source] = folders.get_disjoint_mut([place, source])?;
-        if holds(copy, version) {
-            folder.log(inode, WalRecord::Committed(version))?;
-        } else {
-            folder.follow(source, inode)?;
-        }
+    for place in (0..folders.len()).filter(|&it| it != source && copies[it].quarantined.is_some()) {
+        folders[place].log(inode, WalRecord::Restore)?;
     }
-    let is_whole = settle_tail(folders, inode)?;
-    let lost = match is_damaged || !is_on_four(version) {
-        true => count_lost_stripes(folders, source, inode)?,
-        false => 0,
-    };
-    Ok((lost > 0).then_some(Lack::Bytes(lost * STRIPE as u64)).or((!is_whole).then_some(Lack::LastWrite)))
+    give_history(folders, inode, &history)?;
+    for place in 0..folders.len() {
+        // A deleted source may have gone back to take the history, and needs nobody to delete it again.
+        let other = if place == source { (source + 1) % folders.len() } else { source };
+        let [folder, other] = folders.get_disjoint_mut([place, other])?;
+        folder.follow(other, inode, version, metadata)?;
+    }
+    settle_tail(folders, inode)
 }
 
 /// Commits what a recovery would keep of the entries after the version that all have committed, and drops the rest.
@@ -149,19 +115,4 @@ fn promise_of(Replica { replica_state, metadata, mut prepared, .. }: Replica) ->
         Arc::make_mut(entry).members.iter_mut().flatten().for_each(|grant| grant.boot = boot);
     }
     Promise { boot, has_had_loss: false, committed, metadata, prepared, buffered: Vec::new() }
-}
-
-fn count_lost_stripes(folders: &mut [Folder], source: usize, inode: InodeId) -> Result<u64> {
-    let mut lost = 0;
-    for (stripes, version) in folders[source].versions(inode)? {
-        for start in stripes.clone().step_by(STEP as usize) {
-            let step = start..stripes.end.min(start + STEP);
-            let read = folders.iter_mut().map(|folder| folder.readable(inode, step.clone(), version));
-            let readable = read.collect::<Result<Vec<_>>>()?;
-            let is_lost =
-                |stripe: &u64| readable.iter().filter(|it| it.contains(stripe)).count() < DATA_FRAGMENTS;
-            lost += step.filter(is_lost).count() as u64;
-        }
-    }
-    Ok(lost)
 }

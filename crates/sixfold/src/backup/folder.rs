@@ -5,13 +5,16 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use rangemap::{RangeMap, RangeSet};
+use rangemap::RangeMap;
 use sixfold_protocol::drive::DriveState;
 use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::generation::Superblock;
 use sixfold_protocol::item::{Key, Page};
-use sixfold_protocol::{InodeId, ServerId};
-use sixfold_store::{FolderDisk, Identity, Options, Patch, Replica, Store, WalRecord};
+use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::{InodeId, ServerId, Version};
+use sixfold_store::{At, FolderDisk, Identity, Options, Patch, Replica, Store, WalRecord};
+
+const LACKS_VERSION: &str = "a folder lacks a version that it has shown";
 
 pub(super) struct Folder {
     pub server: ServerId,
@@ -59,20 +62,35 @@ impl Folder {
         Ok(self.store.replica(inode)?.clone())
     }
 
-    /// Takes the version that `source` has committed. Stripes that this folder has no fragment of are stored as damaged.
-    pub(super) fn follow(&mut self, source: &mut Self, inode: InodeId) -> Result<()> {
-        let (ours, theirs, mut wanted) = (self.copy(inode)?, source.copy(inode)?, source.versions(inode)?);
+    /// Commits a version that `source` has committed or kept. Stripes that this folder has no fragment of are stored as damaged.
+    pub(super) fn follow(
+        &mut self,
+        source: &mut Self,
+        inode: InodeId,
+        version: Version,
+        metadata: &Metadata,
+    ) -> Result<()> {
+        let ours = self.copy(inode)?;
+        if !ours.replica_state.partial && ours.holds(version) {
+            return self.log(inode, WalRecord::Committed(version));
+        }
+        if metadata.life == Life::Gone {
+            self.log(inode, WalRecord::Discard)?;
+            return self.log(inode, WalRecord::Whole(version, metadata.clone()));
+        }
+        let (head, theirs) = (At::Held(Version::ZERO), At::Frozen(version));
+        let mut wanted = source.versions(inode, theirs)?;
         let is_shown = |ours: Extent| wanted.overlapping(&ours.stripes).any(|(_, it)| *it == ours.version);
         let mut prepared = ours.superseded.iter().chain(&ours.prepared);
         if let Some(shown) = prepared.rfind(|entry| entry.change.extents(entry.version).any(is_shown)) {
             self.log(inode, WalRecord::Committed(shown.version))?;
         }
-        self.log(inode, WalRecord::Restore)?;
         self.log(inode, WalRecord::Discard)?;
 
         let mut keys = Key::all();
         while keys.start < keys.end {
-            let (ours, theirs) = (self.items(inode, keys.clone())?, source.items(inode, keys.clone())?);
+            let (ours, theirs) =
+                (self.items(inode, head, keys.clone())?, source.items(inode, theirs, keys.clone())?);
             keys.start = ours.end.min(theirs.end);
             let mut items = BTreeMap::from_iter(ours.items.into_iter().map(|(key, _)| (key, None)));
             items.extend(theirs.items.into_iter().map(|(key, value)| (key, Some(value))));
@@ -80,7 +98,7 @@ impl Folder {
             self.log(inode, WalRecord::Patch(Patch { items, ..Patch::default() }))?;
         }
 
-        let mut surplus = self.versions(inode)?;
+        let mut surplus = self.versions(inode, head)?;
         for (stripes, version) in wanted.clone() {
             for (same, _) in surplus.overlapping(&stripes).filter(|(_, ours)| **ours == version) {
                 wanted.remove(same.start.max(stripes.start)..same.end.min(stripes.end));
@@ -91,17 +109,15 @@ impl Folder {
         let fragment_range = FragmentRange { extents, ..FragmentRange::default() };
         let holes = surplus.into_iter().map(|(stripes, _)| stripes).collect();
         self.log(inode, WalRecord::Patch(Patch { holes, fragment_range, ..Patch::default() }))?;
-        self.log(inode, WalRecord::Whole(theirs.replica_state.committed, theirs.metadata))
+        self.log(inode, WalRecord::Whole(version, metadata.clone()))
     }
 
-    /// The committed version of each stripe that is no hole.
-    pub(super) fn versions(&mut self, inode: InodeId) -> Result<RangeMap<u64, u64>> {
+    /// The version of each stripe that is no hole.
+    fn versions(&mut self, inode: InodeId, at: At) -> Result<RangeMap<u64, u64>> {
         let (mut versions, mut from) = (RangeMap::new(), 0);
-        let at = self.copy(inode)?.replica_state.committed;
-        while from < u64::MAX
-            && let Some(read) = self.store.extents(inode, at, from..u64::MAX)?
-        {
-            let (extents, end) = read.load()?;
+        while from < u64::MAX {
+            let (extents, end) =
+                self.store.extents(inode, at, from..u64::MAX)?.context(LACKS_VERSION)?.load()?;
             let extents = extents.into_iter().filter(|extent| !extent.stripes.is_empty());
             versions.extend(extents.map(|extent| (extent.stripes, extent.version)));
             from = end;
@@ -109,22 +125,7 @@ impl Folder {
         Ok(versions)
     }
 
-    /// Those of `stripes` of which it can read a fragment of that `version`.
-    pub(super) fn readable(
-        &mut self,
-        inode: InodeId,
-        stripes: Range<u64>,
-        version: u64,
-    ) -> Result<RangeSet<u64>> {
-        let at = self.copy(inode)?.replica_state.committed;
-        let Some(read) = self.store.fragments(inode, at, stripes)? else { return Ok(RangeSet::new()) };
-        let found = read.load()?;
-        let good = found.fragments.spans().flatten().filter(|stripe| found.version(*stripe) == Some(version));
-        Ok(good.map(|stripe| stripe..stripe + 1).collect())
-    }
-
-    fn items(&mut self, inode: InodeId, keys: Range<Key>) -> Result<Page> {
-        let at = self.copy(inode)?.replica_state.committed;
-        Ok(self.store.items(inode, at, keys)?.context("a copy has been written off")?.load()?)
+    fn items(&mut self, inode: InodeId, at: At, keys: Range<Key>) -> Result<Page> {
+        Ok(self.store.items(inode, at, keys)?.context(LACKS_VERSION)?.load()?)
     }
 }

@@ -1,4 +1,4 @@
-//! Finding out what a backup lacks: first from its folders, and then from its tree.
+//! Finding out what a backup lacks: first from its folders, and then by reading all of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -7,20 +7,22 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use sixfold_fs::Client;
-use sixfold_fs::ops::{List, Listed};
 use sixfold_fs::tree::{self, Event, Fault, Problem};
 use sixfold_protocol::admission::Marks;
+use sixfold_protocol::id::Era;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::{FORGETFUL_MAX, InodeId, READ_QUORUM, ServerId, SetId, WRITE_QUORUM};
 use sixfold_store::{Identity, Options};
 
 use super::Backup;
-use super::align::{Lack, align};
+use super::align::align;
 use super::folder::Folder;
+use super::lacks::Lacks;
+use super::snapshots::{align_catalog, align_eras, listed_in};
 use crate::dev::Cluster;
 use crate::process::{Progress, say};
 use crate::survey::{POLL_EVERY, Survey};
-use crate::words::{name_servers, printable, size};
+use crate::words::name_servers;
 
 const START_PATIENCE: Duration = Duration::from_secs(60);
 /// All the servers share one machine, so a stall there cuts a walk through the names short.
@@ -31,11 +33,15 @@ const TRIES_MAX: usize = 5;
 pub(super) struct Review {
     /// Those whose folders count. No other is started, since it has not been aligned.
     pub servers: Vec<ServerId>,
-    lacks: BTreeMap<InodeId, Lack>,
+    /// The inodes that may lack their last write.
+    cut_short: BTreeSet<InodeId>,
+    /// The eras of the snapshots that each set has.
+    snapshots: BTreeMap<SetId, BTreeSet<Era>>,
     /// The sets that were copied before another.
     earlier: BTreeSet<SetId>,
     /// Some set is missing, or has too few folders for a change.
     is_short: bool,
+    lacks_later_sets: bool,
 }
 
 impl Review {
@@ -71,11 +77,18 @@ impl Review {
                 "set {set} was copied in the middle of a salvage"
             );
             review.servers.extend(folders.iter().map(|folder| folder.server));
-            review.lacks.append(&mut align(&mut folders, &mut progress)?);
+            let (eras, listed) = (align_eras(&mut folders)?, listed_in(&mut folders)?);
+            review.cut_short.append(&mut align(&mut folders, &mut progress)?);
+            for name in align_catalog(&mut folders, listed, &eras)? {
+                say(format_args!(
+                    "The snapshot {name} is left out, since fewer than four of these folders have it."
+                ));
+            }
+            review.snapshots.insert(set, eras);
             for ledger in folders.iter().map(|folder| folder.store.ledger()) {
                 marks.extend(sets().filter(|other| *other != set).map(|other| (other, ledger.marks(other))));
-                review.is_short |=
-                    count < WRITE_QUORUM || ledger.marks(SetId(backup.sets)) != Marks::default();
+                review.lacks_later_sets |= ledger.marks(SetId(backup.sets)) != Marks::default();
+                review.is_short |= count < WRITE_QUORUM || review.lacks_later_sets;
             }
             folders.into_iter().try_for_each(Folder::close)?;
         }
@@ -128,18 +141,10 @@ impl Review {
             }
         }
         // A mend may have given these their names.
-        let mut count = 0;
-        for (path, inode) in paths_of(client, &self.lacks).await {
-            let words = match &self.lacks[&inode] {
-                Lack::Bytes(bytes) => format!(
-                    "cannot be read in full: {} of it is on fewer than four of these folders",
-                    size(*bytes)
-                ),
-                Lack::LastWrite => "may lack its last write, which too few of these folders have".into(),
-            };
-            say(format_args!("{path} (inode {inode}) {words}"));
-            count += 1;
-        }
+        let unreadable = tree::check_contents(client, &self.snapshots, &listener).await?;
+        let Self { cut_short, snapshots, lacks_later_sets, .. } = self;
+        let lacks = Lacks { unreadable, cut_short, snapshots, lacks_later_sets: *lacks_later_sets };
+        let mut count = lacks.tell(client).await?;
         for Problem { inode, detail, .. } in
             BTreeSet::from_iter(report.problems.iter().filter(matters).cloned())
         {
@@ -152,7 +157,9 @@ impl Review {
         say(match count {
             0 if report.mended > 0 => "After those changes, the folders have every file that has a name.",
             0 => "The folders have every file that the backup names.",
-            _ => "The backup is not whole: see the lines above. Another choice of its folders may help.",
+            _ => {
+                "The backup is not whole: see the lines above. Another choice of its folders or drives may help."
+            }
         });
         Ok(count == 0)
     }
@@ -182,28 +189,6 @@ fn falls_short(Folder { server, store }: &Folder, marks: &[Marks]) -> bool {
         let reached = |boot| store.end_of_run(boot).ok().flatten().map(|end| end.batches);
         marks.timeline > timeline || word.is_some_and(|word| reached(word.boot) < Some(word.batches))
     })
-}
-
-/// Searches from the top, since an inode does not list a name from before format 10, or from a rename that is not resolved.
-/// The check names any directory that cannot be listed.
-async fn paths_of(client: &Client, wanted: &BTreeMap<InodeId, Lack>) -> BTreeSet<(String, InodeId)> {
-    let (mut found, mut seen) = (BTreeSet::new(), BTreeSet::new());
-    let mut pages =
-        Vec::from_iter((!wanted.is_empty()).then(|| (String::new(), InodeId::ROOT, List::AfterPosition(0))));
-    while let Some((above, dir, list)) = pages.pop() {
-        let page = client.apply(dir, list).await.unwrap_or_default();
-        pages.extend(page.last().map(|last| (above.clone(), dir, List::AfterName(last.name.clone()))));
-        for Listed { name, entry, .. } in page {
-            let path = format!("{above}/{}", printable(&String::from_utf8_lossy(&name)));
-            if wanted.contains_key(&entry.inode) {
-                found.insert((path.clone(), entry.inode));
-            }
-            if entry.inode.is_directory() && seen.insert(entry.inode) {
-                pages.push((path, entry.inode, List::AfterPosition(0)));
-            }
-        }
-    }
-    found
 }
 
 async fn tell(client: &Client, inode: InodeId, words: &str) {

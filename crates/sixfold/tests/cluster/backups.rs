@@ -20,6 +20,10 @@ use sixfold_store::{FolderDisk, Options, Store};
 
 use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
 
+mod drives;
+mod guides;
+mod snapshots;
+
 const SHOTS: u64 = 12;
 
 /// A live cluster in which each shot has been overwritten since the folders that are returned were copied.

@@ -12,9 +12,13 @@ use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, sixfold
 
 #[test]
 fn the_deployment_guide_works_as_written_and_no_client_sees_an_error() {
+    follow_guide("guide.sh");
+}
+
+pub(crate) fn follow_guide(script: &str) {
     let (place, here) = (Cluster::planned(), Path::new(env!("CARGO_MANIFEST_DIR")));
     let mut command = unshare("--mount --net --pid --mount-proc --kill-child timeout 800");
-    command.arg(here.join("tests/cluster/guide.sh")).arg(here.join("../..")).arg(PROGRAM).arg(&place.dir);
+    command.arg(here.join("tests/cluster").join(script)).arg(here.join("../..")).arg(PROGRAM).arg(&place.dir);
     println!("{}", Ran::new(&mut command).succeeded());
 }
 

@@ -26,6 +26,7 @@ use sixfold_store::{Disk, FORMAT, FolderDisk, Identity, Options, Store, WalRecor
 use crate::fsck::Vandal;
 use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, sixfold};
 
+mod from_11;
 mod from_7;
 
 /// The first format from which every later one must migrate.

@@ -6,7 +6,6 @@
 # This script is the first process of a process namespace, so nothing outlives it.
 #
 # Usage: guide.sh SOURCE-FOLDER PROGRAM WORK-FOLDER
-set -euo pipefail
 # shellcheck source-path=SCRIPTDIR
 . "$(dirname "$0")/machines.sh"
 

@@ -4,6 +4,7 @@
 # Each machine is a set of namespaces with the package unpacked in it. Only ssh, scp and systemctl are stand-ins.
 source=$1 program=$2 work=$3
 export work PATH=/usr/sbin:/usr/bin
+set -euo pipefail
 umask 022
 cd "$work"
 
@@ -30,7 +31,9 @@ systemctl() {
   [ "$1" != stop ] || return 0
   while read -r setting; do export "${setting?}"; done < <(setting Environment && setting EnvironmentFile | xargs cat 2>/dev/null)
   user=$(setting User)
-  install -d -m 700 -o "$user" -g "$user" /run/credentials $(setting StateDirectory | sed 's,[^ ]\+,/var/lib/&,g')
+  # A user namespace has only root.
+  setpriv --reuid "$user" true || user=root
+  setting StateDirectory | sed 's,[^ ]\+,/var/lib/&,g' | xargs install -d -m 700 -o "$user" -g "$user" /run/credentials
   install -m 400 -o "$user" /etc/sixfold/server.pem /run/credentials
   : >/run/server.said
   flock /run/server.lock unshare --mount --propagation slave sh -c "
@@ -62,7 +65,7 @@ set_up_machines() {
   touch package/etc/{hosts,fstab,default/sixfold}
   overlay /usr package/usr
   overlay /etc package/etc
-  getent passwd sixfold >/dev/null || useradd --system --no-log-init --user-group sixfold
+  getent passwd sixfold >/dev/null || useradd --system --no-log-init --user-group sixfold || true
   ip link set lo up
   ip link add name switch up type bridge
   ip address add 10.6.0.254/24 dev switch

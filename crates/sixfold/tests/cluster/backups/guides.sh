@@ -4,7 +4,6 @@
 # Of set 0, one server has no drives. This script is the first process of a process namespace, so nothing outlives it.
 #
 # Usage: guides.sh SOURCE-FOLDER PROGRAM WORK-FOLDER
-set -euo pipefail
 # shellcheck source-path=SCRIPTDIR
 . "$(dirname "$0")/../machines.sh"
 
@@ -64,7 +63,7 @@ heal
 check_the_frame
 
 reach "Taking a salvage back"
-ssh render0 "echo later > /mnt/studio/later"
+ssh render0 mkdir /mnt/studio/later
 eval "$(section troubleshoot.md 'Restoring a set' | sed 's/{0..5}/{0..2}/')"
 until grep 'set 0: stopped' <(sixfold status --volume volume.toml); do sleep 0.2; done
 salvage
@@ -77,7 +76,7 @@ reach "Moving a kept or damaged store"
 eval "$(section troubleshoot.md 'Moving a kept or damaged store')"
 sixfold backup open --dir /mnt/opened /mnt/backups/moved/store{0..3}/data /mnt/backups/tuesday/store{6..11}/data
 cmp /mnt/opened/mnt/0/frame "$work/frame"
-grep later /mnt/opened/mnt/0/later
+test -d /mnt/opened/mnt/0/later
 sixfold backup close --dir /mnt/opened
 salvage
 check_the_frame

@@ -609,7 +609,12 @@ mod tests {
         (exhausted.space.total_bytes, exhausted.space.exhausted) = (1 << 40, true);
         let cut_off = Health { unreached: [3, 4, 5].map(ServerId).into(), ..Health::default() };
         for (count, odd, expected, words) in [
-            (1, Health { quarantined: 1, forgotten: 1, ..exhausted.clone() }, Condition::Full, "--give-up"),
+            (
+                1,
+                Health { quarantined: 1, forgotten: 1, ..exhausted.clone() },
+                Condition::Degraded,
+                "--give-up",
+            ),
             (2, exhausted, Condition::ReadOnly, "not even a deletion"),
             (2, Health { admission: Admission::Suspect, ..sound.clone() }, Condition::ReadOnly, "older than"),
             (3, cut_off, Condition::Unavailable, "links from server 0 to servers 3, 4, 5"),

@@ -62,7 +62,7 @@ fn the_stored_volume_has_rows_that_await_deletion() {
     let cluster = unpack(NAME);
     let spans = |server| row_kinds(&cluster, server).into_iter().filter(|kind| *kind == 7).count();
     let counts = [0, 1, 2, 3, 4, 5].map(spans);
-    assert!(counts[2..].iter().all(|count| *count > 290), "{counts:?}");
+    assert!(counts.iter().all(|count| *count > 290), "{counts:?}");
     (0..6).for_each(|server| assert_eq!(open_store(&cluster, server).superblock().loss, None));
 }
 
@@ -82,7 +82,7 @@ fn it_is_served_with_its_snapshots_drives_quota_seal_and_policy() {
         cluster.tool(line).succeeded();
     }
 
-    // The index alone now has it all, and only the servers that had rows left to delete are asked.
+    // The index alone now has it all. With two servers gone, the parity fragments are decoded too.
     cluster.dev("down").succeeded();
     up();
     cluster.kill([0, 1].map(Node::Server));

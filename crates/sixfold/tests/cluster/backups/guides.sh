@@ -63,7 +63,7 @@ heal
 check_the_frame
 
 reach "Taking a salvage back"
-ssh render0 mkdir /mnt/studio/later
+ssh render0 touch /mnt/studio/later
 eval "$(section troubleshoot.md 'Restoring a set' | sed 's/{0..5}/{0..2}/')"
 until grep 'set 0: stopped' <(sixfold status --volume volume.toml); do sleep 0.2; done
 salvage
@@ -76,7 +76,7 @@ reach "Moving a kept or damaged store"
 eval "$(section troubleshoot.md 'Moving a kept or damaged store')"
 sixfold backup open --dir /mnt/opened /mnt/backups/moved/store{0..3}/data /mnt/backups/tuesday/store{6..11}/data
 cmp /mnt/opened/mnt/0/frame "$work/frame"
-test -d /mnt/opened/mnt/0/later
+test -f /mnt/opened/mnt/0/later
 sixfold backup close --dir /mnt/opened
 salvage
 check_the_frame

@@ -27,7 +27,7 @@ pub use self::diff::{Change, diff};
 pub use self::doubts::warrant;
 pub use self::reader::Reader;
 pub use self::reading::Reading;
-pub use self::restore::{Restored, restore};
+pub use self::restore::{Restored, Target, Unrestored, restore};
 pub use self::room::RoomMaker;
 pub use self::schedule::{Scheduler, USUAL_INTERVAL, format_time, scheduled_name};
 pub use crate::ops::{Catalog, GoneForRoom, Snapshot};

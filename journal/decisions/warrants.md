@@ -24,12 +24,14 @@ Each needed evidence that does not go back with the folders. Drives now note the
 | Refuse only `Abandon` to an old catalog | The next scheduled snapshot decides the same eras |
 | List the lost snapshots again under made-up names | Their top directory is on set 0, so `.snapshots` would be full of folders that give errors |
 | Stop garbage collection while a file is beyond repair | Deleting that file is how it ends, a full set could not be emptied, and any writer can ruin an inode. So an orphan's warrant rests on the audits alone |
+| Stop thinning for any damage at all | Built first. The snapshots still had the damaged file after it was deleted, so thinning never began again. Damage that only snapshots have now stops only the drives |
 | Ask the whole volume before a drive is cleared | Another set's damage says nothing about these fragments, and would stall every rebuild on a full drive |
 
 ## What it does not cover
 
 This is reasoned, and has not been run.
 
+- An inode that a faulty writer has ruined stops all expiry for as long as it lasts. An operator can still delete snapshots.
 - A copy of a running store from within 10 s of its end is not behind its drives.
 - Nor is one that was taken while a kept copy lay beside the store, or a folder whose drives only earlier releases have used.
 - Six old folders that start without their drives, and get them one by one, each catch up from the other five.

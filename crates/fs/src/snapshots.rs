@@ -20,7 +20,7 @@ use futures::future::join_all;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::snapshot::{PAUSE, PAUSE_MAX};
-use sixfold_protocol::warrant::{Doubt, Warrant};
+use sixfold_protocol::warrant::{Doubt, Snapshots, Warrant};
 use sixfold_protocol::{InodeId, STRIPE, ServerId, SetId, wire};
 
 pub use self::diff::{Change, diff};
@@ -114,7 +114,7 @@ async fn expire(
     client: &Client,
     mut eras: Vec<Era>,
     for_room_of: Option<SetId>,
-    _: Warrant,
+    _: Warrant<Snapshots>,
 ) -> Result<Catalog> {
     let stays = reading::stays(client).await?;
     eras.retain(|era| !stays.contains_key(era));

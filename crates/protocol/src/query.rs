@@ -311,6 +311,9 @@ pub struct Health {
     pub repairable: u64,
     /// Those of them with stripes that cannot be rebuilt, although all its peers answer.
     pub unrepairable: u64,
+    /// Those of them in which only snapshots have such stripes.
+    #[serde(default)]
+    pub unrepairable_in_snapshots: u64,
     /// Inodes of which the server keeps a newer version than its peers can have lost.
     pub disputed: u64,
     /// The number of the dispute for which its set has stopped.

@@ -9,16 +9,20 @@ use std::marker::PhantomData;
 use crate::admission::Admission;
 use crate::message::Participation;
 use crate::query::Health;
-use crate::{Instant, READ_QUORUM, SetId};
+use crate::{Instant, READ_QUORUM, SetId, is_planted};
 
 /// Shows that nothing was in doubt a moment ago. Get one for each use.
 #[derive(Debug)]
 #[must_use]
-pub struct Warrant<Over = Leftovers>(PhantomData<Over>);
+pub struct Warrant<Over>(PhantomData<Over>);
 
-/// What only Sixfold itself has found no use for: old snapshots, unlisted eras, and what lies on a drive without a row.
+/// What lies on a drive without a row.
 #[derive(Debug)]
 pub enum Leftovers {}
+
+/// Scheduled snapshots, and the eras of cuts that have failed.
+#[derive(Debug)]
+pub enum Snapshots {}
 
 /// An inode whose last name a user has removed.
 #[derive(Debug)]
@@ -41,19 +45,37 @@ pub enum Doubt {
     Stranded,
 }
 
-impl Warrant {
-    /// Judges each set that the leftovers belong to, by those of its servers that have answered.
-    pub fn judge(sets: impl IntoIterator<Item = (SetId, Vec<Health>)>) -> Result<Self, Doubt> {
-        for (set, servers) in sets {
-            if servers.iter().any(|it| matches!(it.admission, Admission::Mending | Admission::Disputed)) {
-                return Err(Doubt::GoneBack(set));
-            } else if servers.iter().any(|it| it.count_beyond_repair() > 0) {
-                return Err(Doubt::BeyondRepair(set));
-            } else if servers.iter().filter(|it| it.is_whole()).count() < READ_QUORUM {
-                return Err(Doubt::Unproven(set));
-            }
-        }
-        Ok(Self(PhantomData))
+/// Goes by those of a set's servers that have answered.
+fn judge(set: SetId, servers: &[Health], count_damage: fn(&Health) -> u64) -> Result<(), Doubt> {
+    if is_planted!("warrant-anything") {
+        Ok(())
+    } else if servers.iter().any(|it| matches!(it.admission, Admission::Mending | Admission::Disputed)) {
+        Err(Doubt::GoneBack(set))
+    } else if servers.iter().any(|it| count_damage(it) > 0) {
+        Err(Doubt::BeyondRepair(set))
+    } else if servers.iter().filter(|it| it.is_whole()).count() < READ_QUORUM {
+        Err(Doubt::Unproven(set))
+    } else {
+        Ok(())
+    }
+}
+
+impl Warrant<Leftovers> {
+    /// For the drives of one set.
+    pub fn for_leftovers(set: SetId, servers: &[Health]) -> Result<Self, Doubt> {
+        judge(set, servers, Health::count_beyond_repair).map(|()| Self(PhantomData))
+    }
+}
+
+impl Warrant<Snapshots> {
+    /// It takes every set of the volume. A file that has been deleted or restored is no obstacle for the damage that
+    /// snapshots still have of it, since only their going ends that.
+    pub fn for_snapshots(sets: &[(SetId, Vec<Health>)]) -> Result<Self, Doubt> {
+        let count_damage =
+            |it: &Health| it.count_beyond_repair().saturating_sub(it.unrepairable_in_snapshots);
+        sets.iter()
+            .try_for_each(|(set, servers)| judge(*set, servers, count_damage))
+            .map(|()| Self(PhantomData))
     }
 }
 
@@ -86,7 +108,7 @@ mod tests {
         let whole = Health { participation: Participation::Voting, finished_pass: 1, ..Health::default() };
         let judge = |count, last: Health| {
             let second = vec![whole.clone(); count].into_iter().chain([last]).collect();
-            Warrant::judge([(SetId(0), vec![whole.clone(); 4]), (SetId(1), second)]).err()
+            Warrant::for_snapshots(&[(SetId(0), vec![whole.clone(); 4]), (SetId(1), second)]).err()
         };
         for unproven in [
             Health { loss: Some(Loss::Old), ..whole.clone() },
@@ -100,6 +122,12 @@ mod tests {
             );
         }
         assert_eq!(judge(5, Health { ruined: 1, ..whole.clone() }), Some(Doubt::BeyondRepair(SetId(1))));
+        let kept = Health { unrepairable: 1, unrepairable_in_snapshots: 1, ..whole.clone() };
+        assert_eq!(judge(5, kept.clone()), None);
+        assert_eq!(
+            Warrant::for_leftovers(SetId(0), &vec![kept; 6]).err(),
+            Some(Doubt::BeyondRepair(SetId(0)))
+        );
         let mending = Health { admission: Admission::Mending, ..whole.clone() };
         assert_eq!(judge(5, mending), Some(Doubt::GoneBack(SetId(1))));
     }

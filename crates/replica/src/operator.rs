@@ -31,6 +31,7 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog, sync_age: Duration, is_swe
         behind: backlog.size(),
         repairable: backlog.count_repairable(),
         unrepairable: backlog.count_unrepairable(),
+        unrepairable_in_snapshots: backlog.count_unrepairable_in_snapshots(),
         disputed: backlog.count_disputed().max(cx.peering.is_holding().into()),
         dispute: cx.peering.dispute(),
         last_kept_at: backlog.last_kept_at(),

@@ -299,11 +299,16 @@ impl Peering {
         self.peers.iter().filter(|peer| peer.is_reachable).count() == SET_SIZE - 1
     }
 
-    /// Whether all six servers are there, and two of them have been formatted in place of disks that were lost.
-    pub(crate) fn has_two_new_disks(&self) -> bool {
+    /// Whether all six servers are there, one has been formatted in place of a disk that was lost, and a second has lost data too.
+    pub(crate) fn has_two_lost_disks(&self) -> bool {
         let of_peers = self.peers.iter().map(|peer| peer.greeting.as_ref()?.superblock.loss);
-        let new = of_peers.chain([self.loss()]).filter(|loss| *loss == Some(Loss::Empty)).count();
-        new == SET_SIZE - READ_QUORUM && self.losses() == new && self.are_all_peers_in_reach()
+        let losses = of_peers.chain([self.loss()]).flatten();
+        let plain =
+            losses.clone().filter(|loss| matches!(loss, Loss::Empty | Loss::Old | Loss::Damaged)).count();
+        plain == SET_SIZE - READ_QUORUM
+            && self.losses() == plain
+            && losses.into_iter().any(|loss| loss == Loss::Empty)
+            && self.are_all_peers_in_reach()
     }
 
     /// Whether a full disk may be rid of the copies that expire. With one server down, the set cannot write without this one.
@@ -511,7 +516,8 @@ impl Peering {
         }
         if now - self.written_at >= ADVANCE_EVERY {
             // Only a voter's history advances, so a folder that abstains never supersedes the one that it stands in for.
-            let changes = store.stats().records + store.stats().moved_bytes;
+            let changes = store.stats().records
+                + unless_planted!(store.stats().moved_bytes, "count-no-moves-to-drives", 0);
             if self.votes && (changes != self.changes || self.rebuilds > self.superblock.history.rebuilds()) {
                 self.superblock.history.advance(self.boot, self.rebuilds);
                 self.changes = changes;

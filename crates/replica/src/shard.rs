@@ -8,7 +8,7 @@ use std::sync::Arc;
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::{InodeId, Instant, Version};
+use sixfold_protocol::{InodeId, Instant, Version, is_planted};
 
 use crate::acceptor::Acceptor;
 use crate::context::Context;
@@ -127,7 +127,8 @@ impl Shard {
         }
         cx.store.remember_damaged(self.backlog.all_damage());
         let is_admitted = cx.peering.admission_for_mounts() == Admission::Admitted;
-        cx.store.set_sound(cx.peering.is_own_store_intact() && is_admitted);
+        let waits = is_planted!("free-drives-only-after-a-pass") && self.backlog.finished_pass() == 0;
+        cx.store.set_sound(cx.peering.is_own_store_intact() && is_admitted && !waits);
         if cx.peering.loss().is_some() {
             cx.store.distrust_fragments();
         } else if self.backlog.count_repairable() == 0 {
@@ -142,7 +143,7 @@ impl Shard {
         self.reads.tick();
         self.relays.tick(cx.now);
         self.review_damage(cx);
-        self.backlog.note_new_disks(cx.peering.has_two_new_disks(), cx.now);
+        self.backlog.note_new_disks(cx.peering.has_two_lost_disks(), cx.now);
         self.acceptor.report_stalls(cx, &self.locks, &mut self.stalls)?;
         self.acceptor.trim_buffers(cx, &self.locks, &mut self.backlog);
         self.locks.tick(cx, &mut self.stalls, |inode| self.acceptor.is_synced(inode));

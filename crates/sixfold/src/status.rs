@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use sixfold_cluster::Volume;
 use sixfold_protocol::admission::Admission;
-use sixfold_protocol::drive::DriveState;
+use sixfold_protocol::drive::{DriveHealth, DriveState};
 use sixfold_protocol::generation::Loss;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Health, of_write_quorum};
@@ -325,15 +325,26 @@ impl Set {
         }
         let unrepairable = self.servers_that(|health| health.unrepairable > 0);
         if !unrepairable.is_empty() {
+            let lack_drives = self.servers_that(|it| it.drives.iter().any(DriveHealth::has_failed));
+            let cure = if !lack_drives.is_empty() {
+                format!(
+                    "bring back the failed drives of {} if you can, for the files that cannot be rebuilt without them",
+                    name_servers(lack_drives)
+                )
+            } else if self.servers_that(|it| it.unrepairable > it.unrepairable_in_snapshots).is_empty() {
+                "only snapshots still have the files that cannot be rebuilt, so delete those or let them expire".into()
+            } else {
+                "restore or delete the files that cannot be rebuilt. Until then no snapshot expires".into()
+            };
             advice.push(format!(
-                "restore or delete the files that cannot be rebuilt. Their inode numbers are in the log of {}.",
+                "{cure}. Their inode numbers are in the log of {}.",
                 name_servers(unrepairable)
             ));
         }
         if !self.servers_that(|health| health.ruined > 0).is_empty() {
             advice.push(format!(
                 "restore the files of set {id} that are beyond repair under new names. Their copies disagree, which a \
-                 faulty client can cause. No other file is affected. {salvage} says what it could \
+                 faulty client can cause. No other file is affected, but no snapshot expires. {salvage} says what it could \
                  keep of them, and asks."
             ));
         }

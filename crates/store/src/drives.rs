@@ -22,9 +22,9 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sixfold_protocol::Instant;
 use sixfold_protocol::drive::{DriveHealth, DriveState};
 use sixfold_protocol::generation::Generation;
+use sixfold_protocol::{Instant, unless_planted};
 
 use self::bay_job::{BayJob, Task};
 use self::freeing::{Dying, Freeing};
@@ -604,7 +604,8 @@ impl Drives {
             free_bytes: drive.found.map_or(0, |found| found.free_bytes),
             held_bytes: drive.held_bytes + unsaved(id),
             owed_bytes: drive.owed_bytes,
-            is_drained: drive.state() == DriveState::Draining && drive.is_empty(),
+            is_drained: drive.state() == DriveState::Draining
+                && unless_planted!(drive.is_empty(), "drain-only-saved-rows", drive.held_bytes == 0),
         });
         let mut all = Vec::from_iter(drives);
         for (name, BayState { holds, .. }) in &self.bays {

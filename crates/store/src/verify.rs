@@ -5,6 +5,8 @@
 //!
 //! One step reads one drive at a time. So a store with drives cuts its rows into **lanes**, whose steps run side by side.
 
+use sixfold_protocol::is_planted;
+
 use crate::disk::{BLOCK, Cache};
 use crate::drives::Drives;
 use crate::drives::moved::Keys;
@@ -75,7 +77,11 @@ impl Verifier {
     /// It has passed over what a drive holds while that was away, and so begins again once the drive is back.
     pub(crate) fn end_if_all_read(&mut self, drives: &Drives) {
         match self {
-            Self::Reading(lanes, 0, returns) if lanes.is_empty() && *returns != drives.returns() => {
+            Self::Reading(lanes, 0, returns)
+                if lanes.is_empty()
+                    && *returns != drives.returns()
+                    && !is_planted!("verify-without-a-drive") =>
+            {
                 *self = Self::Due
             }
             Self::Reading(lanes, 0, _) if lanes.is_empty() && !drives.awaits_any() => {

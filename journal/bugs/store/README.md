@@ -3,10 +3,12 @@
 
 ## The others
 
+- [A dead drive passed for sound](dead-drive-passes-for-sound.md)
 - [Deleted rows slowed every scan, and kept their room](deleted-rows.md)
 - [Deleting a fragmented file took memory without limit](deleting-takes-memory.md)
 - [A drive was called drained while it had the last copy](drained-drive-has-the-last-copy.md)
 - [Failed syncs at a start, and then a power cut, emptied a sound store](false-rollback.md)
+- [A server with a hung drive could not be restarted](hung-drive-blocks-a-restart.md)
 - [An idle store began its scrub again at each start](idle-scrub-forgets-its-place.md)
 - [Each lock and unlock left a deleted key](lock-keys.md)
 - [`heal` passed a store whose extent files were gone](lost-extent-files.md)

@@ -77,6 +77,13 @@ impl LoopDisk {
         assert_eq!(unsafe { libc::ioctl(top.as_raw_fd(), SHUTDOWN, &NO_LOG_FLUSH) }, 0);
     }
 
+    /// Makes its device fail every read and write for good, while the file system stays mounted.
+    pub fn kill_device(&self) {
+        let device = Command::new("findmnt").args(["-no", "SOURCE"]).arg(self.top()).output().unwrap().stdout;
+        File::create(self.image()).unwrap();
+        assert!(succeeds(Command::new("losetup").arg("-c").arg(String::from_utf8(device).unwrap().trim())));
+    }
+
     /// Mounts it again. No file may be open.
     pub fn reboot(&self) {
         // A child that another thread is starting holds copies of this process's descriptors for a moment.

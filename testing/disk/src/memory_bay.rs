@@ -172,7 +172,7 @@ impl Bay for MemoryBay {
         let contents = &mut *self.0.lock();
         contents.answer()?;
         contents.drive(drive)?;
-        contents.is_dirty = false;
+        sixfold_protocol::unless_planted!(contents.is_dirty = false, "sync-no-drive");
         Ok(())
     }
 

@@ -10,8 +10,8 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::snapshot::{Eras, SNAPSHOTS_MAX};
 use sixfold_protocol::validate::{Checked, Sender, ensure};
-use sixfold_protocol::warrant::Warrant;
-use sixfold_protocol::{InodeId, SetId, WallTime, wire};
+use sixfold_protocol::warrant::{Snapshots, Warrant};
+use sixfold_protocol::{InodeId, SetId, WallTime, unless_planted, wire};
 
 use super::{Operation, Step, View};
 use crate::item::Family;
@@ -95,7 +95,10 @@ impl Catalog {
     /// An era is dead once it is decided and unlisted. So this comes before anything more is decided.
     fn adopt(&mut self, known: &Eras) {
         let lost = self.decided..known.decided;
-        self.stranded.extend(known.live.iter().filter(|era| lost.contains(era)));
+        unless_planted!(
+            self.stranded.extend(known.live.iter().filter(|era| lost.contains(era))),
+            "snapshot-strand-none"
+        );
         self.decided = self.decided.max(known.decided);
     }
 
@@ -158,7 +161,7 @@ pub enum EditCatalog {
 }
 
 impl EditCatalog {
-    pub(crate) fn abandon(below: Era, listed: &Catalog, _: Warrant) -> Self {
+    pub(crate) fn abandon(below: Era, listed: &Catalog, _: Warrant<Snapshots>) -> Self {
         Self::Abandon(below, listed.eras())
     }
 }

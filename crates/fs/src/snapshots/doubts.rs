@@ -6,7 +6,7 @@
 use futures::future::join_all;
 use sixfold_protocol::query::Query;
 use sixfold_protocol::snapshot::Eras;
-use sixfold_protocol::warrant::{Doubt, Warrant};
+use sixfold_protocol::warrant::{Doubt, Snapshots, Warrant};
 use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, SetId};
 
 use super::catalog;
@@ -14,7 +14,7 @@ use super::cut::{ask_until, eras_in, sets};
 use crate::Client;
 
 /// Asks every server of the volume whether anything is in doubt.
-pub async fn warrant(client: &Client) -> Result<Warrant, Doubt> {
+pub async fn warrant(client: &Client) -> Result<Warrant<Snapshots>, Doubt> {
     // The sets hear only what the catalog has had, so one that is read after them is never behind by chance.
     let known = survey(client).await?;
     let listed = catalog(client).await.map_err(|_| Doubt::Unproven(InodeId::VOLUME.set()))?;
@@ -27,7 +27,7 @@ pub async fn warrant(client: &Client) -> Result<Warrant, Doubt> {
             ask_until(client, set.servers().filter(|it| !down.contains(it)), Query::Health, SET_SIZE).await;
         (set, answers.into_iter().filter_map(|(_, answer)| answer.into_health()).collect())
     };
-    Warrant::judge(join_all(Vec::from_iter(sets(client).map(of_set))).await)
+    Warrant::for_snapshots(&join_all(Vec::from_iter(sets(client).map(of_set))).await)
 }
 
 /// The snapshots that any set keeps.

@@ -217,6 +217,7 @@ forms! {
         160 drives: Sparse<Vec<DriveHealth>>, 161 stored_bytes: Sparse<u64>, 162 flash_bytes: Sparse<u64>,
         163 flash_free_bytes: Sparse<u64>, 164 room_bytes: Sparse<u64>, 165 overdrawn_bytes: Sparse<u64>,
         166 is_freeing: Sparse<bool>, 167 is_sweeping: Sparse<bool>,
+        170 unrepairable_in_snapshots: Sparse<u64>,
     }
     struct DriveHealth for crate::drive::DriveHealth {
         0 name: String, 1 state: DriveState, 2 total_bytes: u64, 3 free_bytes: u64, 4 held_bytes: u64, 5 owed_bytes: u64,

@@ -29,6 +29,12 @@ const LOST_DISKS_AWAITED_FOR: Duration = Duration::from_secs(30);
 /// So many inode numbers fit into a line of the log.
 const NAMED_IN_A_LINE: usize = 180;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lost {
+    InSnapshots,
+    InHead,
+}
+
 /// Inodes in the order of their arrival, so that those which keep coming back cannot keep the others waiting.
 #[derive(Default)]
 struct Line {
@@ -92,6 +98,8 @@ pub(crate) struct Backlog {
     remembered: BTreeMap<InodeId, RangeSet<u64>>,
     /// Damaged inodes that all five peers together could not rebuild. Each anti-entropy pass gives them one more try.
     unrepairable: BTreeSet<InodeId>,
+    /// Those of them in which only kept versions are damaged.
+    in_snapshots: BTreeSet<InodeId>,
     /// Those of them whose next try `sixfold heal` waits for, since a folder may have come back.
     retried: BTreeSet<InodeId>,
     /// Those of them that the log has yet to name, and whether a task is naming them.
@@ -227,13 +235,16 @@ impl Backlog {
     fn forget_damage(&mut self, inode: InodeId) {
         self.damaged.remove(&inode);
         self.remembered.remove(&inode);
-        self.note_repairable(inode, true);
+        self.note_loss(inode, None);
         self.failing.remove(&inode);
     }
 
-    pub(super) fn note_repairable(&mut self, inode: InodeId, is_repairable: bool) {
+    /// Notes where an inode has stripes that cannot be rebuilt, if anywhere.
+    pub(super) fn note_loss(&mut self, inode: InodeId, lost: Option<Lost>) {
         self.retried.remove(&inode);
-        if is_repairable {
+        self.in_snapshots.remove(&inode);
+        self.in_snapshots.extend((lost == Some(Lost::InSnapshots)).then_some(inode));
+        if lost.is_none() {
             self.unrepairable.remove(&inode);
             self.unnamed.remove(&inode);
         } else if self.unrepairable.insert(inode) {
@@ -504,6 +515,10 @@ impl Backlog {
 
     pub(crate) fn count_unrepairable(&self) -> u64 {
         self.unrepairable.len() as u64
+    }
+
+    pub(crate) fn count_unrepairable_in_snapshots(&self) -> u64 {
+        self.in_snapshots.len() as u64
     }
 
     fn count_damaged_ruins(&self) -> usize {

@@ -16,7 +16,7 @@ use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::relay::{Finding, Subject};
 use sixfold_protocol::snapshot::{Frozen, agreed};
 use sixfold_protocol::timing::GC_STAGGER;
-use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, ServerId, Version, unless_planted};
+use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, ServerId, Version, is_planted, unless_planted};
 use sixfold_store::{Keep, WalRecord};
 
 use super::copy::Copier;
@@ -120,8 +120,13 @@ impl Healer {
         let needed = if route == Route::Salvage { 1 } else { READ_QUORUM };
         // As with the head, three holders will do once two disks have been given up, if one has gone on from the version.
         let now = self.now();
-        let lost_disks =
-            if self.local().backlog().has_given_up_two_disks(now) { SET_SIZE - READ_QUORUM } else { 0 };
+        let lost_disks = if self.local().backlog().has_given_up_two_disks(now)
+            && !is_planted!("snapshot-await-two-new-disks")
+        {
+            SET_SIZE - READ_QUORUM
+        } else {
+            0
+        };
         let on_three = || agreed(&found, READ_QUORUM - 1).filter(|it| lost_disks > 0 && it.until.is_some());
         let is_new = usize::from(lost_disks > 0 && self.local().peering().loss().is_some());
         match agreed(&found, needed).or_else(on_three) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use sixfold_protocol::admission::Admission;
 use sixfold_protocol::query::Query;
+use sixfold_protocol::unless_planted;
 use sixfold_protocol::warrant::Warrant;
 
 use super::Healer;
@@ -22,9 +23,10 @@ impl Healer {
             if are_due(&mut self.local()) {
                 let answers =
                     join_all(set.servers().map(|server| self.peers.ask(server, Query::Health))).await;
-                let servers = answers.into_iter().filter_map(|answer| answer?.into_health()).collect();
+                let servers: Vec<_> =
+                    answers.into_iter().filter_map(|answer| answer?.into_health()).collect();
                 let local = &mut self.local();
-                match Warrant::judge([(set, servers)]) {
+                match Warrant::for_leftovers(set, &servers) {
                     Ok(warrant) if are_due(local) => local.free_leftovers(warrant),
                     Err(doubt) if told.replace(doubt) != Some(doubt) => {
                         tracing::warn!(
@@ -46,5 +48,6 @@ fn are_due(local: &mut Local) -> bool {
         && peering.may_heal()
         && !peering.is_set_salvaging()
         && peering.admission() == Admission::Admitted
-        && (local.store().are_drives_in_the_way() || local.health().is_whole())
+        && (unless_planted!(local.store().are_drives_in_the_way(), "free-drives-only-after-a-pass", false)
+            || local.health().is_whole())
 }

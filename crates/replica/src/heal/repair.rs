@@ -19,6 +19,7 @@ use sixfold_protocol::{
 };
 use sixfold_store::{Replica, WalRecord};
 
+use super::backlog::Lost;
 use super::copy::{Copier, learn_buffered};
 use super::history::Route;
 use super::quarantine::{quarantine, restore};
@@ -343,15 +344,17 @@ impl Healer {
     /// Rebuilds the fragments of a whole copy that have failed their checksums.
     async fn repair_fragments(&self, inode: InodeId) -> Result<()> {
         let Some(damaged) = self.local().backlog().damage(inode) else { return Ok(()) };
-        let mut is_unrepairable = false;
+        let mut lost = None;
         for stripes in damaged {
             let committed = self.with_local(|local| Ok(local.copy(inode)?.replica_state.committed))?;
             if committed != Version::ZERO {
                 let head =
                     Copier::new(self, inode, committed, self.others()).repair_fragments(stripes.clone());
-                match head.await.and(self.mend_history(inode, stripes.clone()).await) {
+                let head = head.await;
+                let place = if head.is_ok() { Lost::InSnapshots } else { Lost::InHead };
+                match head.and(self.mend_history(inode, stripes.clone()).await) {
                     Err(RetryReason::Unrepairable) => {
-                        is_unrepairable = true;
+                        lost = lost.max(Some(place));
                         continue;
                     }
                     repaired => repaired?,
@@ -359,7 +362,7 @@ impl Healer {
             }
             self.local().backlog().note_fragments_repaired(inode, stripes);
         }
-        self.local().backlog().note_repairable(inode, !is_unrepairable);
+        self.local().backlog().note_loss(inode, lost);
         Ok(())
     }
 }

@@ -22,7 +22,7 @@ use sixfold_protocol::query::{Health, Inspected};
 use sixfold_protocol::relay::{Finding, Offer, Question, Signed, Subject};
 use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::snapshot::Eras;
-use sixfold_protocol::warrant::Warrant;
+use sixfold_protocol::warrant::{Leftovers, Warrant};
 use sixfold_protocol::{BootId, ClientId, InodeId, Instant, OpId, SET_SIZE, ServerId, SetId, Version};
 use sixfold_store::{At, Deferred, Extents, InventoryRows, Read, Replica, Store, TombstoneBatch, WalRecord};
 
@@ -152,7 +152,7 @@ impl<'a> Local<'a> {
         node.shard.acceptor.log_before_reply(&mut context!(node), inode, record, None)
     }
 
-    pub(crate) fn free_leftovers(&mut self, warrant: Warrant) {
+    pub(crate) fn free_leftovers(&mut self, warrant: Warrant<Leftovers>) {
         self.0.store.free_leftovers(warrant);
     }
 

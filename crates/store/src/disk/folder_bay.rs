@@ -10,16 +10,18 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, lchown};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use rustix::fs::{Advice, OFlags};
+use parking_lot::Mutex;
+use rustix::fs::{Advice, OFlags, SeekFrom};
+use rustix::io::Errno;
 use sixfold_protocol::generation::Generation;
 use sixfold_protocol::{BootId, ServerId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder::{PRIVATE, about, file_at, if_found, punch_holes, read_blocks};
 use super::watched::{Turn, WatchedThreads};
-use super::{Bay, Blocks, Cache, DriveId, FileName, Found, Label, tree};
+use super::{BLOCK, Bay, Blocks, Cache, DriveId, FileName, Found, Label, tree};
 use crate::Identity;
 
 const PREFIX: &str = "sixfold-drive.";
@@ -38,15 +40,22 @@ const SEEKS_AT_ONCE: usize = 32;
 /// The kernel cuts advice to read ahead down to the device's largest request, which is seldom less than this.
 const ADVISED_BYTES_MAX: u64 = 512 << 10;
 
+/// The kernel's caches go on answering for a device that has died. So a look reads from the device this often, and after an error.
+const PROBE_EVERY: Duration = Duration::from_secs(60);
+/// It tries two places in each of so many segments, so that a bad sector condemns no drive.
+const PROBED_SEGMENTS: usize = 4;
+
 /// A folder on which a drive may be mounted.
 pub struct FolderBay {
     path: PathBuf,
     threads: WatchedThreads,
+    /// When the device last answered a probe, unless a read has failed since.
+    probed_at: Mutex<Option<Instant>>,
 }
 
 impl FolderBay {
     pub(super) fn new(path: PathBuf) -> Self {
-        Self { path, threads: WatchedThreads::default() }
+        Self { path, threads: WatchedThreads::default(), probed_at: Mutex::default() }
     }
 
     /// The label of the drive in a folder, if it has one.
@@ -85,10 +94,14 @@ impl FolderBay {
 
 impl Bay for FolderBay {
     fn look(&self) -> io::Result<Option<Found>> {
-        let bay = self.path.clone();
-        self.threads.call(PATIENCE, move || {
+        let (bay, now) = (self.path.clone(), Instant::now());
+        let is_probe = self.probed_at.lock().is_none_or(|at| now - at >= PROBE_EVERY);
+        let found = self.threads.call(PATIENCE, move || {
             let Some(label) = if_found(Self::label(&bay))?.flatten() else { return Ok(None) };
             let folder = folder_of(&bay, label);
+            if is_probe {
+                probe(&folder).map_err(about(&folder))?;
+            }
             let (metadata, space) = (folder.metadata()?, rustix::fs::statvfs(&folder)?);
             let born = metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
             let words = [metadata.dev(), metadata.ino(), born.unwrap_or_default().as_nanos() as u64];
@@ -100,7 +113,11 @@ impl Bay for FolderBay {
                 total_bytes: space.f_blocks * space.f_frsize,
                 free_bytes: space.f_bavail * space.f_frsize,
             }))
-        })
+        })?;
+        if is_probe {
+            *self.probed_at.lock() = Some(now);
+        }
+        Ok(found)
     }
 
     fn sync(&self, drive: Label) -> io::Result<()> {
@@ -146,14 +163,9 @@ impl Bay for FolderBay {
 
     fn read(&self, drive: Label, segment: u64, offsets: Range<u64>, cache: Cache) -> io::Result<Blocks> {
         let path = self.path_of(drive, segment);
-        self.threads.call_in(turn_of(cache), READ_PATIENCE, move || {
+        let read = self.threads.call_in(turn_of(cache), READ_PATIENCE, move || {
             let mut blocks = Blocks::zeros(offsets.end - offsets.start);
-            let flags = if cache == Cache::Bypass { OFlags::DIRECT } else { OFlags::empty() };
-            let opened = match File::options().read(true).custom_flags(flags.bits() as i32).open(&path) {
-                Err(error) if error.kind() == ErrorKind::InvalidInput => File::open(&path),
-                opened => opened,
-            };
-            match if_found(opened)? {
+            match if_found(open_to_read(&path, cache))? {
                 Some(file) => {
                     // Only the store knows where a file's piece ends.
                     rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
@@ -162,7 +174,8 @@ impl Bay for FolderBay {
                 None => _ = path.with_file_name("").metadata()?,
             }
             Ok(blocks)
-        })
+        });
+        read.inspect_err(|_| *self.probed_at.lock() = None)
     }
 
     fn read_ahead(&self, drive: Label, segment: u64, offsets: Range<u64>, cache: Cache) -> io::Result<()> {
@@ -204,6 +217,42 @@ impl Bay for FolderBay {
     fn remove(&self, drive: Label, segment: u64) -> io::Result<()> {
         let path = self.path_of(drive, segment);
         self.threads.call(PATIENCE, move || if_found(fs::remove_file(path)).map(drop))
+    }
+}
+
+/// Fails if the device gives none of a few blocks that the drive has.
+fn probe(folder: &Path) -> io::Result<()> {
+    let read = |path: &Path, halves: u64| {
+        let file = open_to_read(path, Cache::Bypass)?;
+        match rustix::fs::seek(&file, SeekFrom::Data(file.metadata()?.len() / 2 * halves)) {
+            Err(Errno::NXIO) => Ok(false),
+            data => read_blocks(&file, data? / BLOCK * BLOCK, &mut Blocks::zeros(BLOCK)).map(|()| true),
+        }
+    };
+    let (mut outcome, mut probed) = (Ok(()), 0);
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if probed == PROBED_SEGMENTS {
+            break;
+        } else if matches!(file_at(&path), Some(FileName::Segment(_))) {
+            probed += 1;
+            for halves in 0..2 {
+                match if_found(read(&path, halves)) {
+                    Ok(Some(true)) => return Ok(()),
+                    Ok(_) => {}
+                    Err(error) => outcome = Err(error),
+                }
+            }
+        }
+    }
+    outcome
+}
+
+fn open_to_read(path: &Path, cache: Cache) -> io::Result<File> {
+    let flags = if cache == Cache::Bypass { OFlags::DIRECT } else { OFlags::empty() };
+    match File::options().read(true).custom_flags(flags.bits() as i32).open(path) {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => File::open(path),
+        opened => opened,
     }
 }
 

@@ -71,7 +71,7 @@ impl WatchedThreads {
         self.call_in(Turn::Next, patience, work)
     }
 
-    /// A call that has been given up may still take effect later.
+    /// A call that has been given up may still take effect later. It can use no descriptor of its caller's.
     pub(super) fn call_in<T: Send + 'static>(
         &self,
         turn: Turn,
@@ -106,6 +106,11 @@ impl WatchedThreads {
 
 impl Shared {
     fn serve(&self) {
+        // A thread that hangs outlives even `SIGKILL`, and must not keep the server's port and folder from its next process.
+        // SAFETY: the descriptors are closed for this thread alone, whose calls open all that they use.
+        unsafe {
+            libc::syscall(libc::SYS_close_range, libc::STDERR_FILENO + 1, u32::MAX, libc::CLOSE_RANGE_UNSHARE)
+        };
         let mut state = self.state.lock();
         loop {
             if let Some(turn) = state.next_turn()
@@ -147,6 +152,15 @@ mod tests {
             thread::yield_now();
         }
         assert_eq!(threads.call(Duration::from_secs(60), || Ok(7)).unwrap(), 7);
+    }
+
+    #[test]
+    fn a_call_that_hangs_holds_none_of_the_servers_descriptors() {
+        let file = tempfile::tempfile().unwrap();
+        let path = format!("/proc/thread-self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
+        assert!(std::fs::symlink_metadata(&path).is_ok());
+        let found = WatchedThreads::default().call(IDLE_MAX * 60, move || std::fs::symlink_metadata(path));
+        assert_eq!(found.unwrap_err().kind(), io::ErrorKind::NotFound);
     }
 
     #[test]

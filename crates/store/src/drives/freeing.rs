@@ -15,7 +15,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use sixfold_protocol::generation::Generation;
-use sixfold_protocol::warrant::Warrant;
+use sixfold_protocol::warrant::{Leftovers, Warrant};
 use sixfold_protocol::{Instant, is_planted};
 
 use super::bay_job::Task;
@@ -102,7 +102,7 @@ impl Drives {
         !self.has_room() && flash.pressure > Pressure::None
     }
 
-    pub(crate) fn use_warrant(&mut self, _: Warrant) {
+    pub(crate) fn use_warrant(&mut self, _: Warrant<Leftovers>) {
         for Drive { freeing, files, .. } in self.drives.values_mut() {
             freeing.is_warranted =
                 files.is_some() && !(freeing.leftovers.is_empty() && freeing.dead.is_empty());
@@ -113,8 +113,9 @@ impl Drives {
     pub(super) fn next_chore(&self, drive: &Drive, label: Label, flash: Flash) -> Option<Task> {
         let Freeing { dead, leftovers, is_warranted, note_at } = &drive.freeing;
         // A kept copy must be able to go back in the store's place.
-        let may_note =
-            flash.is_sound && !(self.options.is_backup || flash.has_kept_copies || flash.is_behind_drives);
+        let may_note = !is_planted!("note-nothing-on-drives")
+            && flash.is_sound
+            && !(self.options.is_backup || flash.has_kept_copies || flash.is_behind_drives);
         let latest = flash.generation.map(|it| Generation { ended_at: None, ..it });
         let is_planted = is_planted!("free-drives-of-any-store");
         if drive.is_failing {

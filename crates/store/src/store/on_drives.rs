@@ -2,7 +2,7 @@
 
 use sixfold_protocol::drive::DriveHealth;
 use sixfold_protocol::generation::{Generation, Superblock};
-use sixfold_protocol::warrant::Warrant;
+use sixfold_protocol::warrant::{Leftovers, Warrant};
 
 use super::Store;
 use crate::drives::Flash;
@@ -46,7 +46,7 @@ impl Store {
     }
 
     /// Frees all that now lies on its drives without a row, whichever data folder has put it there.
-    pub fn free_leftovers(&mut self, warrant: Warrant) {
+    pub fn free_leftovers(&mut self, warrant: Warrant<Leftovers>) {
         self.drives.use_warrant(warrant);
     }
 

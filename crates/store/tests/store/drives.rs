@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use sixfold_disk::{DriveFault, MemoryBay, MemoryDisk, MemoryDrive};
+use sixfold_disk::{DriveFault, LoopDisk, MemoryBay, MemoryDisk, MemoryDrive};
 use sixfold_protocol::drive::DriveState;
 use sixfold_protocol::entry::{Change, Extent, FragmentRange};
 use sixfold_protocol::id::Era;
@@ -570,6 +570,23 @@ fn only_the_stores_own_drives_are_used_wherever_they_are_mounted() {
     assert_eq!((read(&mut store, FILE, 0..STRIPES).fragments.count(), store.poll_damaged()), (0, None));
     pass(&mut store, &mut now, 3);
     assert!(joined(&read(&mut store, FILE, 0..STRIPES)) == fragments(0..STRIPES, 0));
+}
+
+/// The kernel's caches still answer for its folders.
+#[test]
+fn a_drive_whose_device_has_died_is_away_once_a_read_has_failed() {
+    let Some(device) = LoopDisk::ext4(&[]) else { return };
+    let (data, bay, mut now) = (tempfile::tempdir().unwrap(), device.top().join("0"), Instant(0));
+    std::fs::create_dir(&bay).and_then(|()| FolderBay::format(&bay, IDENTITY, None)).unwrap();
+    let mut store = open_with(FolderDisk::open(&data).unwrap().with_drives(Some(&device.top())), OPTIONS());
+    write_file(&mut store, FILE, 0..STRIPES);
+    pass(&mut store, &mut now, 60);
+    device.commit_journal();
+    device.kill_device();
+    store.distrust_fragments();
+    store.verify_more();
+    pass(&mut store, &mut now, 3);
+    assert!(store.drives()[0].has_failed() && store.may_lack_fragments(), "{:?}", store.drives());
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub(crate) fn open_with(disk: impl Disk, options: Options) -> Store {
 pub(crate) fn free_leftovers(store: &mut Store) {
     let whole = Health { participation: Participation::Voting, finished_pass: 1, ..Health::default() };
     if store.wants_warrant() {
-        store.free_leftovers(Warrant::judge([(SetId(0), vec![whole; 4])]).unwrap());
+        store.free_leftovers(Warrant::for_leftovers(SetId(0), &vec![whole; 4]).unwrap());
     }
 }
 

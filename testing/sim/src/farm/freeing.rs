@@ -348,6 +348,8 @@ fn the_schedule_deletes_no_snapshot_while_a_file_is_beyond_repair() {
         studio.as_admin(async |client| snapshots::catalog(&client).await).unwrap().snapshots.len()
     };
     assert!(count_after(&mut studio, 260 * SECOND) > 22);
+    studio.remove(1);
+    assert!(count_after(&mut studio, SETTLING) < 22);
 }
 
 /// Set 0 has no drives that could show its folders to be old, so it is mended, and serves.

@@ -18,8 +18,8 @@ so the new disks had no fourth source, and every file of the set stayed read-onl
 We had planned to keep the three fragments aside. They need no keeping, since their version stays the current one. A folder that turns up later is an old store
 like any other, its fragments match by version, and the damage heals with no command.
 
-The rule applies only if both stores were formatted empty, which takes an operator's `--format`, and all six servers have been there for 30 s. That is time to notice a disk that was not mounted.
-Beside an old or a damaged folder the set still waits, because a better folder is likely to exist. In the one run that we traced, both stores were intact 36 s after their start.
+The rule applies only if one of the two stores was formatted empty, which takes an operator's `--format`, and all six servers have been there for 30 s. That is time to notice a disk that was not mounted.
+With two old or damaged folders the set still waits, because better ones are likely to exist. [At first](../bugs/healing/two-rebuilds-stall.md) it did so with one, too. In the one run that we traced, both stores were intact 36 s after their start.
 
 ## What the test found
 

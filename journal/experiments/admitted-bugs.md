@@ -120,7 +120,7 @@ Other models then gave each a verdict. A row with several cases has the verdict 
 | mend-stops-set | no bug | [A restored set must serve nobody](../decisions/admission.md) until its names are right |
 | four-cannot-read | no bug | In [the one case that failed](../bugs/log/open-cases-of-the-simulator.md), the four servers did not agree. For four that do not, `EIO` is the only safe answer |
 | sound-set-needs-operator | listed | [`sound-set-needs-operator`](../../docs/known-issues.md#false-errors) |
-| two-rebuilds-stall | listed | [`two-rebuilds-stall`](../../docs/known-issues.md#false-errors) |
+| two-rebuilds-stall | listed | [Fixed since](../bugs/healing/two-rebuilds-stall.md) |
 | mount-refuses-sound-set | listed | [`mount-refuses-sound-set`](../../docs/known-issues.md#false-errors) |
 | cut-off-server-stops | listed | [`cut-off-server-stops`](../../docs/known-issues.md#false-errors) |
 | hidden-write-refused | listed | [`hidden-calls-refused`](../../docs/known-issues.md#false-errors) |

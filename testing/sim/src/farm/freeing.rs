@@ -252,7 +252,6 @@ fn two_rebuilds_keep_the_last_fragments_of_files_that_are_beyond_repair_even_if_
         }
         studio.farm.world.start(5);
         studio.farm.pass(2 * SETTLING);
-        assert!(studio.doubt().is_some());
         studio.swap(&lost);
         (0..2).for_each(|server| studio.farm.world.drive(server).fix());
         studio.check()?;

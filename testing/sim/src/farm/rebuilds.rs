@@ -545,7 +545,6 @@ fn two_disks_that_are_lost_under_load_leave_no_file_waiting_for_a_salvage() {
 }
 
 #[test]
-#[ignore = "known issue: two-rebuilds-stall"]
 fn a_new_disk_and_an_old_one_are_rebuilt_although_a_third_has_missed_writes() {
     let mut farm = Farm::new(0);
     let old = farm.world.drive(1).disk.snapshot();

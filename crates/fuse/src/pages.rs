@@ -8,6 +8,7 @@
 
 mod buffers;
 mod changes;
+mod cut_lease;
 mod exits;
 mod lease;
 mod loans;
@@ -31,6 +32,7 @@ use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::{InodeId, Instant, SetId};
 use tokio::sync::{Notify, RwLock};
 
+pub(crate) use self::cut_lease::{CutPage, CutTerms};
 pub(crate) use self::exits::Exits;
 use self::loans::{Loan, Loans, Runs};
 use self::sweep::Threads;
@@ -63,7 +65,9 @@ pub(crate) struct Pages {
     state: Mutex<State>,
     loan: Mutex<Loan>,
     changed: Notify,
-    /// This machine's writes share this. A page-in that they keep overtaking takes it alone.
+    /// This machine's writes share this. A [cut under a lease](cut_lease) takes it alone.
+    growth: Arc<RwLock<()>>,
+    /// They share this too. A page-in that they keep overtaking takes it alone.
     turn: Arc<RwLock<()>>,
     /// The same for truncations, which must not queue behind a page-in that waits for a write. Such a page-in takes it second.
     page_read: Arc<RwLock<()>>,
@@ -178,9 +182,7 @@ impl Drop for PageUser {
             }
             state.readers == 0 && std::mem::take(&mut state.is_used)
         };
-        if self.mode == OpenAccMode::O_RDWR {
-            mount.remove_mapper(node);
-        }
+        mount.remove_page_user(node, self.mode);
         if mount.pages(node).is_some_and(|pages| pages.update(close)) {
             mount.kernel.release_spare(node);
             self.mount.client.spawn(async move {
@@ -201,9 +203,9 @@ impl Mount {
     fn pages_or_new(&self, node: INodeNo) -> Result<Arc<Pages>> {
         let pages = self.nodes.with(node, |record| {
             let new = || {
-                let (state, changed, turn, page_read, taking) = Default::default();
-                let loan = Loan::new(self, record.inode, node).into();
-                Arc::new(Pages { inode: record.inode, node, state, loan, changed, turn, page_read, taking })
+                let (state, changed, growth, turn, page_read, taking) = Default::default();
+                let (inode, loan) = (record.inode, Loan::new(self, record.inode, node).into());
+                Arc::new(Pages { inode, node, state, loan, changed, growth, turn, page_read, taking })
             };
             record.pages.get_or_insert_with(new).clone()
         });
@@ -223,9 +225,7 @@ impl Mount {
         let (pages, mode) = (self.pages_or_new(node)?, flags.acc_mode());
         // The kernel then looks the name up again, and gets a new node.
         pages.check_alive().map_err(|_| Errno::ESTALE)?;
-        if mode == OpenAccMode::O_RDWR {
-            self.add_mapper(node).await;
-        }
+        self.add_page_user(node, mode).await;
         pages.update(|state| {
             state.readers += u32::from(mode != OpenAccMode::O_WRONLY);
             state.mappers += u32::from(mode == OpenAccMode::O_RDWR);

@@ -4,9 +4,11 @@
 ## Behind a known issue or a limit
 
 - [Bugs that were reported, and have no test yet](reported-and-not-yet-tested.md)
+- [Tests that had been made to pass](weakened-tests.md)
 
 ## The others
 
+- [The test of the bench's pause failed when the set passed the server over too soon](a-pause-that-nobody-waits-for.md)
 - [A healthy home handed a busy log over for nothing](appends-miss-their-round.md)
 - [A test asked too late why a set waited](asked-too-late-why-a-set-waits.md)
 - [The simulator pruned as no leader does, and blamed the wrong call](bare-prune.md)
@@ -21,3 +23,4 @@
 - [No test ran what the packages ship, and the histories timed no call](shipped-settings-were-untested.md)
 - [Tests that failed on a busy machine](tests-on-a-busy-machine.md)
 - [The simulator's checker left some histories undecided](undecided-histories.md)
+- [The simulator demanded reads of three fragments](unrepairable-loss.md)

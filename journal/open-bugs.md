@@ -47,7 +47,6 @@
 - `submount-detached`: A mount on a file is detached if another machine renames that file. A file that is bound over one of the volume's is detached when another machine renames the one beneath. On a local disk it follows.
 - `thread-for-each-connection`: Twenty sets do not start on one machine with 32,768 process ids. A server has a thread for each connection that it makes. `dev up --sets 20` has failed at its 72nd server, and 1,500 clients in one process have got `EIO`. It has no test yet.
 - `two-processes-one-server`: A server whose address has moved to another machine keeps that one from healing. If a server's address goes to a second process with the same credential while the first runs on, the peers hear both. Each makes the other look old, so the set may stay `healing`. [The trials](../journal/bugs/healing/two-processes-one-server.md).
-- `two-rebuilds-stall`: A new disk and an old one can leave a set read-only until a salvage. If one disk is lost and another is old or damaged, and a third server had missed a write, neither is rebuilt. The set stays read-only [until an operator acts](../docs/troubleshoot.md#several-servers-have-lost-data).
 - `undecided-file-needs-a-salvage`: After two disks are lost in a power cut, a file that was being written can need a salvage. If two disks are lost in a power cut, a file whose last write is on two of the other four gives `EIO`, even if that write was never acknowledged. [Why](../journal/bugs/healing/two-new-disks-wait.md).
 - `unfreed-space`: No set frees space while another is down. While any set has fewer than four servers or is being mended, no set frees the space of deleted files. So a full one goes on giving `ENOSPC`. [The cause](../docs/design/admission.md#audits).
 - `unlisted-blocks-keep-their-room`: What is deleted on a full disk beside a kept copy can keep its room. While a salvage's kept copy shares a server's blocks, the server lists those that die, and frees them once the copy is removed. Those that die while the disk is too full for that list keep their room, so `ENOSPC` comes early. The server logs `cannot note dead blocks`. [Why](../journal/decisions/kept-copies.md#the-price).

@@ -29,5 +29,6 @@
 - [A sound inode is called ruined, and a rebuild ends without it](sound-inode-called-ruined.md)
 - [A tombstone that is older than its file deletes it](tombstone-before-birth.md)
 - [Two new disks and a recovery waited for each other](two-lost-disks-wait-for-each-other.md)
+- [A new disk and an old one left a set read-only](two-rebuilds-stall.md)
 - [One broken link and one bad disk failed writes](unsound-fifth-server.md)
 - [A write gave up on its fifth server, although the repair was getting on](writes-give-up-on-a-repair.md)

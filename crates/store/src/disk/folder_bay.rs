@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, OFlags, SeekFrom};
 use rustix::io::Errno;
 use sixfold_protocol::generation::Generation;
-use sixfold_protocol::{BootId, ServerId};
+use sixfold_protocol::{BootId, ServerId, is_planted};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder::{PRIVATE, about, file_at, if_found, punch_holes, read_blocks};
@@ -99,7 +99,7 @@ impl Bay for FolderBay {
         let found = self.threads.call(PATIENCE, move || {
             let Some(label) = if_found(Self::label(&bay))?.flatten() else { return Ok(None) };
             let folder = folder_of(&bay, label);
-            if is_probe {
+            if is_probe && !is_planted!("probe-no-drive") {
                 probe(&folder).map_err(about(&folder))?;
             }
             let (metadata, space) = (folder.metadata()?, rustix::fs::statvfs(&folder)?);

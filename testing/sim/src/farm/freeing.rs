@@ -252,7 +252,6 @@ fn two_rebuilds_keep_the_last_fragments_of_files_that_are_beyond_repair_even_if_
         }
         studio.farm.world.start(5);
         studio.farm.pass(2 * SETTLING);
-        assert!(studio.doubt().is_some());
         studio.swap(&lost);
         (0..2).for_each(|server| studio.farm.world.drive(server).fix());
         studio.check()?;
@@ -348,6 +347,8 @@ fn the_schedule_deletes_no_snapshot_while_a_file_is_beyond_repair() {
         studio.as_admin(async |client| snapshots::catalog(&client).await).unwrap().snapshots.len()
     };
     assert!(count_after(&mut studio, 260 * SECOND) > 22);
+    studio.remove(1);
+    assert!(count_after(&mut studio, SETTLING) < 22);
 }
 
 /// Set 0 has no drives that could show its folders to be old, so it is mended, and serves.

@@ -21,7 +21,7 @@ mod write_back;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -164,6 +164,15 @@ impl Pages {
     }
 }
 
+/// Two are equal only if the file's bytes have not changed in between.
+pub(crate) struct LeasedVersion(Weak<Pages>, u64, u64);
+
+impl PartialEq for LeasedVersion {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0) && (self.1, self.2) == (other.1, other.2)
+    }
+}
+
 /// An open file, as far as pages go. The kernel releases it after the last write-back through it.
 pub(crate) struct PageUser {
     mount: Arc<Mount>,
@@ -242,6 +251,17 @@ impl Mount {
             Box::pin(self.recall_shared_pages(node)).await;
         }
         Ok(user)
+    }
+
+    /// Gives nothing without a page lease, or while a change here is under way.
+    pub(crate) fn leased_version(&self, node: INodeNo) -> Option<LeasedVersion> {
+        let pages = self.pages(node)?;
+        pages.look(|state| {
+            let is_leased = state.shared.as_ref().is_some_and(Reference::is_sure)
+                || state.exclusive.as_ref().is_some_and(|lease| lease.is_sure());
+            (is_leased && state.changes == 0 && state.saved == state.arrived)
+                .then(|| LeasedVersion(Arc::downgrade(&pages), state.epoch, state.arrived))
+        })
     }
 
     pub(crate) fn may_have_pages(&self, node: INodeNo) -> bool {

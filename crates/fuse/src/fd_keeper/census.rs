@@ -92,6 +92,37 @@ pub(super) fn list(proc: &File, dir: &str, from: u64) -> Result<Vec<(Pid, u64)>>
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// Each process forks and exits just as it is visited. Their numbers keep beginning again, so each listing is whole.
+    #[test]
+    fn a_census_follows_a_chain_of_forks_to_its_end() {
+        const FIRST: i32 = (1 << 23) + 20;
+        const LAST: i32 = 1 << 23;
+        let dir = tempfile::tempdir().unwrap();
+        let (path, visited) = (dir.path().to_owned(), Arc::new(Mutex::new(Vec::new())));
+        let start = move |number: i32| {
+            _ = fs::remove_dir(path.join((number + 1).to_string()));
+            fs::create_dir(path.join(number.to_string())).unwrap();
+            fs::write(path.join("loadavg"), number.to_string()).unwrap();
+        };
+        start(FIRST);
+        let own = visited.clone();
+        let visit = move |process: Pid, _visit: Visit| {
+            own.lock().push(process.as_raw_pid());
+            if process.as_raw_pid() > LAST {
+                start(process.as_raw_pid() - 1);
+            }
+        };
+        let proc = Box::leak(Box::new(File::open(dir.path()).unwrap()));
+        assert!(Census::new(proc).take(Duration::from_secs(60), || true, visit));
+        assert_eq!(*visited.lock(), Vec::from_iter((LAST..=FIRST).rev()), "a process has got away");
+    }
+
     #[test]
     fn only_the_label_of_a_profile_confines() {
         let free = ["unconfined\n", "kernel\0", "system_u:system_r:unconfined_service_t:s0\0"];

@@ -137,7 +137,7 @@ impl Mount {
             |copy: &mut NodeCopy| (copy.lag.raised.1 > since).then_some(copy.lag.old_end..copy.attrs.size);
         let has = |copy: &NodeCopy, size: u64| copy.recalls == 0 && copy.size.least >= size.min(copy.goal());
         let is_in_touch = self.is_in_touch(inode, node);
-        let may_be_cut = self.with_copy(node, |copy| copy.lag.cut_shutter.is_some()) == Some(true);
+        let may_be_cut = self.with_copy(node, |copy| copy.is_shut_for_cut()) == Some(true);
         if is_in_touch
             && !may_be_cut
             && self.with_copy(node, |copy| has(copy, u64::MAX) && outgrown(copy).is_none()) != Some(false)
@@ -180,7 +180,7 @@ impl Mount {
         if let own @ Some(_) = self.with_copy(node, |copy| copy.lag.truncation).flatten() {
             self.until_copy(node, |copy| copy.lag.truncation != own).await;
         }
-        if self.with_copy(node, |copy| copy.lag.cut_shutter.is_some()) == Some(true) {
+        if self.with_copy(node, |copy| copy.is_shut_for_cut()) == Some(true) {
             // If any kernel has been given the size, this is ordered behind the notice that drops the pages here.
             self.client.stat(inode).await?;
         }
@@ -241,6 +241,10 @@ impl NodeCopy {
 
     pub(super) fn lags(&self) -> bool {
         self.lag.shutter.is_some()
+    }
+
+    pub(super) fn is_shut_for_cut(&self) -> bool {
+        self.lag.cut_shutter.is_some()
     }
 
     /// Whether a gap keeps this file's readers at the turnstile.

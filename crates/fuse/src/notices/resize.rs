@@ -64,7 +64,7 @@ impl Mount {
         if let Some(goal) = hold {
             self.client.spawn(self.clone().seek_hold(node, goal));
         }
-        if watches_turn {
+        if watches_turn && !self.client.is_read_only() {
             self.client.spawn(self.clone().watch_turn(node));
         }
         if seeks_lease {

@@ -283,7 +283,8 @@ impl NodeCopy {
     }
 
     fn minds_turn(&self) -> bool {
-        self.turn.id.phase() != Phase::Quiet && (self.is_held() || self.turn.is_awaited)
+        self.turn.id.phase() != Phase::Quiet
+            && (self.is_held() || self.turn.is_awaited || self.is_shut_for_cut())
     }
 
     /// A cut that waits for a page-in, and that for a rival truncation here, ends only in the rival's turn.

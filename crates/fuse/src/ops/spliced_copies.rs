@@ -15,6 +15,7 @@ use sixfold_protocol::hash::HashMap;
 use super::Piece;
 use crate::failure::Result;
 use crate::mount::Mount;
+use crate::pages::LeasedVersion;
 
 /// By the target's handle and the caller's thread.
 #[derive(Default)]
@@ -25,13 +26,33 @@ pub(super) struct SplicedCopy {
     pub(super) to: Range<u64>,
     /// The first of those bytes, as the source has had them during the call.
     pub(super) data: Bytes,
+    /// Where those bytes are from, until the kernel has written any.
+    pub(super) source: Option<Source>,
 }
+
+/// An offset in a version of a file.
+pub(super) type Source = (u64, LeasedVersion);
 
 impl SplicedCopies {
     pub(super) fn expect(&self, caller: (FileHandle, u32), copy: SplicedCopy) {
         if !copy.to.is_empty() {
             self.0.lock().insert(caller, copy);
         }
+    }
+
+    /// The bytes that were read for the same copy before. A signal during that read makes the kernel start the copy again, so
+    /// a timer could keep it from ever beginning.
+    pub(super) fn unwritten(
+        &self,
+        caller: (FileHandle, u32),
+        to: &Range<u64>,
+        source: &Source,
+    ) -> Option<Bytes> {
+        let copies = self.0.lock();
+        copies
+            .get(&caller)
+            .filter(|it| it.to == *to && it.source.as_ref() == Some(source))
+            .map(|it| it.data.clone())
     }
 
     /// Forgets the copies into a handle that has been closed.
@@ -45,7 +66,7 @@ impl Mount {
     pub(super) async fn check_spliced(&self, piece: &mut Piece) -> Result<()> {
         let caller = (piece.handle, piece.thread);
         let copy = self.spliced_copies.0.lock().remove(&caller);
-        let Some(SplicedCopy { to, mut data }) =
+        let Some(SplicedCopy { to, mut data, .. }) =
             copy.filter(|copy| copy.to.start == piece.to.offset && piece.end() <= copy.to.end)
         else {
             return Ok(());
@@ -61,7 +82,7 @@ impl Mount {
         }
         // A write of nothing ends the copy.
         if !piece.data.is_empty() {
-            self.spliced_copies.expect(caller, SplicedCopy { to: piece.end()..to.end, data });
+            self.spliced_copies.expect(caller, SplicedCopy { to: piece.end()..to.end, data, source: None });
         }
         Ok(())
     }

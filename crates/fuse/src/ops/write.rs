@@ -135,7 +135,12 @@ impl Mount {
         // The caller goes on with another copy, so this one must not stop inside a stripe for lack of room.
         let room = IO_BYTES_MAX as u64;
         let length = if asked > room { room - to.offset % STRIPE as u64 } else { asked };
-        let data = self.fetch(from, length as u32).await?;
+        let (copier, wanted) = ((handle, caller.thread), to.offset..to.offset.saturating_add(asked));
+        let mut source = self.leased_version(from.node).map(|version| (from.offset, version));
+        let data = match source.as_ref().and_then(|it| self.spliced_copies.unwritten(copier, &wanted, it)) {
+            Some(data) => data,
+            None => self.fetch(from, length as u32).await?,
+        };
         let length = data.len() as u32;
         if length == 0 {
             return Ok(0);
@@ -147,9 +152,8 @@ impl Mount {
             let uncut = self.outwait_leased_cut(to.node).await?;
             let change = self.begin_copy(to.node, to.offset..end).await.inspect_err(|failure| {
                 if failure.errno() == Errno::EOPNOTSUPP {
-                    let copy =
-                        SplicedCopy { to: to.offset..to.offset.saturating_add(asked), data: data.clone() };
-                    self.spliced_copies.expect((handle, caller.thread), copy);
+                    let copy = SplicedCopy { to: wanted.clone(), data: data.clone(), source: source.take() };
+                    self.spliced_copies.expect(copier, copy);
                 }
             })?;
             let write = Write { offset: Some(to.offset), data: data.clone(), drop_set_id: true };

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use sixfold_fs::Client;
+use sixfold_fs::ops::BeginTurn;
 
 use super::truncations::{LOGS, append, dawdle};
 use super::{Machine, READ_ONLY_CREDENTIAL, Studio, on_seeds, resize, succeed};
@@ -100,4 +101,32 @@ fn nor_does_one_through_a_file_that_is_open_only_to_read() {
 #[test]
 fn nor_does_one_with_a_read_only_credential() {
     CUTTERS.into_iter().for_each(|cutter| load_beside_cuts(READ_ONLY_CREDENTIAL, cutter));
+}
+
+/// A machine begins a turn and dies, and the set takes no change for a while. Only a machine with these `flags` has the file open.
+fn read_after_an_abandoned_turn(flags: i32) {
+    let mut studio = Studio::new(0, 3000, &[flags]);
+    studio.on(0, async |machine| machine.kernel.fault(0).await);
+    let (file, (host, client)) = (studio.file, studio.stage.add_host());
+    let begun = studio
+        .stage
+        .start(host, async move { client.apply(file, BeginTurn { empties: false, own: None }).await });
+    studio.stage.finish(begun).unwrap();
+    studio.stage.cut_off(host, true);
+    studio.stage.stop_servers(0..2);
+    studio.stage.pass(Duration::from_secs(60));
+    studio.stage.start_servers(0..2);
+    studio.stage.pass(Duration::from_secs(30));
+    assert!(!studio.machines[0].kernel.turnstile_is_shut(), "every read takes the detour");
+}
+
+#[test]
+fn the_turnstile_opens_again_after_an_abandoned_turn() {
+    read_after_an_abandoned_turn(libc::O_RDONLY);
+}
+
+#[test]
+#[ignore = "known issue: dead-truncator-slows-readers"]
+fn so_it_does_with_a_read_only_credential() {
+    read_after_an_abandoned_turn(READ_ONLY_CREDENTIAL);
 }

@@ -145,6 +145,20 @@ impl SimKernel {
         Ok(self.size())
     }
 
+    /// A `sendfile` of the first page, whose thread loses its processor between taking that and reading the size (`filemap_splice_read`).
+    pub(super) async fn send(&self, preempted_for: Duration) -> Result<Vec<u8>> {
+        self.end_of_read().await?;
+        let mut page = None;
+        while page.is_none() {
+            self.fault(0).await?;
+            page = self.first_page().await;
+        }
+        self.copy.lock().runnable.push(PROGRAM.thread);
+        self.client.sleep(preempted_for).await;
+        self.copy.lock().runnable.extract_if(.., |other| *other == PROGRAM.thread).next();
+        Ok(page.into_iter().flatten().take(self.size() as usize).collect())
+    }
+
     pub(super) fn node(&self) -> INodeNo {
         self.attr().ino
     }
@@ -348,6 +362,12 @@ impl SimKernel {
             page.bytes[start as usize..end as usize].fill(0);
         }
         Ok(())
+    }
+
+    /// The request with which a `copy_file_range` within the file begins.
+    pub(super) async fn ask_for_copy(&self, handle: FileHandle, from: Range<u64>, to: u64) -> Result<u32> {
+        let _locked = self.inode_lock.lock().await;
+        self.mount().copy(self.at(from.start), self.at(to), handle, from.end - from.start, PROGRAM).await
     }
 
     /// Each `mmap` empties the cache, and sends no request.

@@ -1,5 +1,6 @@
 //! Whole mounts between [simulated kernels](kernel) and simulated servers. A seed replays any failure.
 
+mod copies;
 mod cuts;
 mod file_locks;
 mod kernel;

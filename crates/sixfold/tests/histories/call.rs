@@ -260,7 +260,7 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    /// Whether it reads and writes through `io_submit`.
+    /// Whether it reads and writes through `io_submit` or a ring.
     pub(crate) fn is_asynchronous(self) -> bool {
         self.process % 3 == 2
     }

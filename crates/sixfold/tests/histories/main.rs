@@ -72,6 +72,21 @@ fn so_is_every_history_of_mapped_stores_copies_and_asynchronous_calls() {
     assert!(!tallies.contains(&0), "a kind of call was never made");
 }
 
+#[test]
+fn so_is_every_history_with_rings_on_mounts_that_serve_them() {
+    if !asynchronous_io::has_rings() {
+        return;
+    }
+    let cluster = Cluster::up(&format!("--sets 1 --io-uring --mounts {MOUNTS}"));
+    let subject = Subject::Cluster(cluster.dir.clone());
+    run_rounds("rings", 0, 10, |seed| {
+        let mut round = Round::draw_for_bytes(seed);
+        round.trials.iter_mut().for_each(|trial| trial.uses_rings = true);
+        let verdicts = trial::run(&subject, &round, |_| ());
+        (round, verdicts)
+    });
+}
+
 /// With `eager`, even a file's second write returns early. A mount that has lost its lock keeps no such promise, so none is paused for long.
 #[test]
 fn so_is_every_history_under_write_behind() {

@@ -157,7 +157,15 @@ impl Swarm {
         // The kernel's own check can hide a mount's stale permission, but not its stale refusal.
         let upset =
             (self.users.len() > 1 && self.rng.bool()).then(|| vec![Call::Chmod(self.any_path(), 0o000)]);
-        Trial { building, upset, pauses: Vec::new(), processes, scale, seed: self.rng.u64(..) }
+        Trial {
+            building,
+            upset,
+            pauses: Vec::new(),
+            processes,
+            scale,
+            uses_rings: false,
+            seed: self.rng.u64(..),
+        }
     }
 
     fn process_of(&mut self, verbs: &[Verb], delay: Time) -> Process {

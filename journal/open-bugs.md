@@ -62,6 +62,7 @@
 ## Long waits
 
 - `dead-mapper`: A silent machine's writable mapping holds a file for 7 s. A mount that dies or falls silent while it has cached pages of a file that is open with `O_RDWR` holds that file up for 7 to 10 s, where about 2 are promised. [The cause](../journal/decisions/page-leases.md#what-it-costs).
+- `dead-truncator-slows-readers`: After a machine has died in a truncation, every read on a mount with a `read-only` credential can take 0.15 ms longer. A mount shuts its [turnstile](../docs/design/notices.md#the-turnstile) while a file that it maps or sends is in a truncation's turn. With a `read-only` credential it cannot end the turn of a machine that has died. That lasts until it closes the file, or a mount that can write opens it for writing. [Why](../journal/bugs/mount/cut-seen-then-missed.md#an-abandoned-turn).
 - `deleted-quotas-hold-up-a-new-one`: After many trees with quotas are deleted, a new quota takes a minute or more to bind. The servers end the quotas of deleted trees at four a second, and a new quota on a tree that is not empty waits its turn.
 - `far-fifth`: With one server down and another far away, calls take 2 s. With one server down and another 200 ms away, renames take up to 2.2 s, since the far one keeps its work. [The cause](../journal/bugs/overload/limping-server.md).
 - `far-server-stalls-every-writer`: If the first server is on a slow link, each scheduled snapshot holds all writers up for over a second. With the first server of set 0 some 400 ms away, its cuts fail until their pause is long enough, and each holds every set's writers up.

@@ -2,6 +2,7 @@
 
 use sixfold_protocol::message::Space;
 
+use crate::checkpoint::ROW_BYTES;
 use crate::drives::mover::Pressure;
 use crate::storage::Storage;
 
@@ -79,6 +80,11 @@ impl Capacity {
     /// take the whole reserve.
     pub(crate) fn wal_bytes(self) -> u64 {
         self.free_bytes() / 4 + self.reserve_bytes() / 16
+    }
+
+    /// How many rows of leftovers one checkpoint may move. Their old room comes back only with a purge.
+    pub(crate) fn movable_rows(self) -> u64 {
+        self.space.free_bytes.saturating_sub(self.reserve_bytes() / 4 + self.purge_bytes) / 8 / ROW_BYTES
     }
 
     pub(crate) fn is_above_floor(self) -> bool {

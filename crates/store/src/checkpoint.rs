@@ -2,6 +2,10 @@
 //!
 //! It overwrites nothing, so after a crash before the commit, the old index and the WAL still give the same state.
 //! The commit also says where replay starts from now on, which is all that trimming the WAL takes.
+//!
+//! Its size follows that of the memtable. Beyond that it has one **budget** of rows, for all that is [left over](crate::leftover).
+
+mod rows;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,14 +14,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use sixfold_format::Form;
-use sixfold_protocol::item::Key;
 use sixfold_protocol::level::Level;
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::project::Uses;
 use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::{InodeId, unless_planted};
 
-use crate::Options;
+use self::rows::Rows;
 use crate::disk::{BLOCK, Batch, FileName};
 use crate::drives::moved::{Keys, Moved};
 use crate::error::Result;
@@ -26,22 +29,26 @@ use crate::format::{
     self,
     row::{self, Kind},
 };
-use crate::kept::{self, Mover};
+use crate::kept;
 use crate::ledger::LedgerChanges;
-use crate::lock_keys;
+use crate::leftover::{Leftover, Leftovers};
 use crate::lookup::Lookups;
-use crate::memtable::{Delta, Memtable, Older};
+use crate::memtable::{Delta, Memtable};
 use crate::replicas::{Changed, Counts};
 use crate::segments::{SegmentChanges, SegmentRow};
-use crate::span::{Dead, Place, Span, Spans, joined, not_empty};
+use crate::span::{Dead, Place, Span, not_empty};
 use crate::state::InodeRow;
 use crate::storage::Storage;
 use crate::tombstones::QueueChange;
 use crate::wal_batch::{Firsts, Start};
+use crate::{Options, Replica};
 
 /// The mark is one row, and while punching lags there can be more freed ranges than a row holds. The ranges beyond this many are
 /// punched too, but keep their space if the server stops first.
 const FREED_NOTED_MAX: usize = 2 << 20;
+
+/// About what it adds to the index to move a row, with the marker that this leaves.
+pub(crate) const ROW_BYTES: u64 = 128;
 
 /// What a restart needs to know of the last checkpoint. It is a row of that checkpoint's commit.
 #[derive(Clone, Default)]
@@ -65,7 +72,7 @@ pub(crate) struct Mark {
     pub scrub_cursor: Vec<u8>,
     /// The [seal](crate::wal_batch::Seal) of the batches from `start` on. A new store has none, and nor has format 7.
     pub wal_secret: Option<u64>,
-    /// The holes under which the index still has spans. They go back into the memtable, below all that is newer.
+    /// The holes under which the index still has spans. From format 12 on, these are [leftovers](crate::leftover) instead.
     pub carried_holes: Vec<Hole>,
     /// Likewise, the inodes that have been deleted or erased, and of which the index still has items.
     pub carried_inodes: Vec<InodeId>,
@@ -98,6 +105,10 @@ pub(crate) struct Checkpoint {
     ledger: Arc<LedgerChanges>,
     /// What the mover has done, if the store has drives.
     moved: Option<Vec<Moved>>,
+    /// The leftovers of the memtable's inodes, and of the first others.
+    leftovers: Leftovers,
+    /// How many rows of those it may work off.
+    budget: usize,
     /// The reads that need the index as it is before this checkpoint.
     lookups: Lookups,
     /// The addresses that are reserved for the memtable's fragments.
@@ -115,8 +126,8 @@ pub(crate) struct Outcome {
     /// The blocks that it left wholly dead.
     pub freed: Vec<Range<u64>>,
     pub stranded_bytes: u64,
-    pub carried_holes: Vec<Hole>,
-    pub carried_inodes: Vec<InodeId>,
+    /// Those that it has changed. An empty one is gone.
+    pub leftovers: Vec<(InodeId, Leftover)>,
     pub segments: Vec<SegmentRow>,
     /// By how many bytes those have grown together.
     pub growth: i64,
@@ -145,6 +156,8 @@ impl Checkpoint {
             options,
             ledger: Arc::default(),
             moved: None,
+            leftovers: Leftovers::new(),
+            budget: 0,
             outcome: None,
         }
     }
@@ -155,6 +168,13 @@ impl Checkpoint {
 
     pub(crate) fn with_moved(self, moved: Option<Vec<Moved>>) -> Self {
         Self { moved, ..self }
+    }
+
+    /// Each leftover costs at least a row, so the budget reaches no more than so many of `all`.
+    pub(crate) fn with_leftovers(self, all: &Leftovers, budget: usize) -> Self {
+        let own = self.memtable.deltas().filter_map(|(inode, _)| all.get_key_value(&inode));
+        let leftovers = all.iter().take(budget).chain(own).map(|(inode, it)| (*inode, it.clone())).collect();
+        Self { leftovers, budget, ..self }
     }
 
     /// The rows of the large files' new spans, with enough of their neighbours to tell whether they make a long run.
@@ -182,30 +202,29 @@ impl Checkpoint {
         self.mark.extent_store_end
     }
 
-    /// After an error it can be run again.
+    /// After an error it can be run again. It then attempts less, since the disk may have been too full.
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
-        let (pack, dead) = (Pack::at(self.room.start), self.memtable.dead().clone());
         let mut writes = Writes {
             storage,
             batch: Batch::new(),
-            pack,
-            dead,
+            pack: Pack::at(self.room.start),
+            dead: self.memtable.dead().clone(),
             segments: SegmentChanges::default(),
-            deletable_rows: self.options.deleted_rows,
-            carried_holes: Vec::new(),
-            carried_inodes: Vec::new(),
+            leftovers: Vec::new(),
+            budget: self.budget,
         };
+        self.budget = self.budget.div_ceil(8);
         for ((inode, delta), changed) in self.memtable.deltas().zip(&self.changed) {
             writes.add_inode(inode, changed);
-            let layers = changed.state.layers();
-            if !(layers.is_empty() && delta.stages().is_empty()) {
-                lock_keys::update_in_stages(storage, inode, delta, &mut writes.batch)?;
-                Mover { writes: &mut writes, inode }.run(delta, &layers)?;
-                continue;
-            }
-            writes.add_items(inode, delta)?;
-            lock_keys::update(storage, inode, delta, &mut writes.batch)?;
-            writes.add_spans(inode, delta)?;
+            let (leftover, layers) = (self.leftovers.get(&inode), changed.state.layers());
+            writes.add_rows(inode, leftover, &layers, Some(delta), self.options.own_rows())?;
+        }
+        for (&inode, leftover) in self.leftovers.iter().filter(|(inode, _)| !self.memtable.has(**inode)) {
+            let Some(budget) = writes.budget.checked_sub(1) else { break };
+            writes.budget = budget;
+            let row = storage.get::<format::InodeRow>(&row::inode(inode))?;
+            let layers = row.map_or(Vec::new(), |row| row.replica.history.layers());
+            writes.add_rows(inode, Some(leftover), &layers, None, 1)?;
         }
         writes.add_moved(self.moved.as_deref().unwrap_or_default())?;
         writes.change_queue(&self.tombstones);
@@ -213,8 +232,6 @@ impl Checkpoint {
         assert!(writes.pack.end() <= self.room.end, "the addresses beyond the room belong to later writes");
         writes.dead.extend(not_empty(Some(writes.pack.end()..self.room.end)));
         let mut mark = Mark {
-            carried_holes: std::mem::take(&mut writes.carried_holes),
-            carried_inodes: std::mem::take(&mut writes.carried_inodes),
             young_tombstones: self
                 .tombstones
                 .young
@@ -239,14 +256,12 @@ impl Checkpoint {
             tracing::warn!(%error, "cannot shorten the WAL");
         }
         let (inodes, written_bytes) = (self.changed.len() as u64, writes.pack.bytes());
-        let Mark { stranded_bytes, carried_holes, carried_inodes, .. } = mark;
         self.outcome = Some(Outcome {
             inodes,
             written_bytes,
             freed,
-            stranded_bytes,
-            carried_holes,
-            carried_inodes,
+            stranded_bytes: mark.stranded_bytes,
+            leftovers: writes.leftovers,
             segments,
             growth,
             movable: self.movable(),
@@ -259,6 +274,11 @@ impl Checkpoint {
     }
 }
 
+/// About what a checkpoint writes for an inode beyond what its records say: its row, and the few that go with that.
+pub(crate) fn inode_bytes(replica: &Replica) -> u64 {
+    3 * ROW_BYTES + replica.history.kept.len() as u64 * ROW_BYTES / 4
+}
+
 /// The rows in which a span is stored.
 pub(crate) fn span_rows(inode: InodeId, span: &Span) -> impl Iterator<Item = (Vec<u8>, Option<Bytes>)> {
     let parts = span.parts(row::SPAN_STRIPES_MAX);
@@ -266,16 +286,15 @@ pub(crate) fn span_rows(inode: InodeId, span: &Span) -> impl Iterator<Item = (Ve
 }
 
 /// What a checkpoint is about to write.
-pub(crate) struct Writes<'a> {
-    pub storage: &'a Storage,
-    pub batch: Batch,
+struct Writes<'a> {
+    storage: &'a Storage,
+    batch: Batch,
     pack: Pack,
     dead: Dead,
     segments: SegmentChanges,
-    /// How many more rows may be removed that the memtable does not name one by one.
-    deletable_rows: usize,
-    carried_holes: Vec<Hole>,
-    carried_inodes: Vec<InodeId>,
+    leftovers: Vec<(InodeId, Leftover)>,
+    /// How many more rows of leftovers may be worked off.
+    budget: usize,
 }
 
 impl Writes<'_> {
@@ -312,42 +331,25 @@ impl Writes<'_> {
         self.set::<(u16, u64)>(row::digest(bucket_of(inode)), Some(&(bucket_of(inode), *bucket_digest)));
     }
 
-    fn add_items(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
-        if delta.older() == Older::Cleared {
-            self.clear_items(inode, delta)?;
-        }
-        self.batch.extend(delta.items().iter().map(|(key, value)| (row::item(inode, key), value.clone())));
-        Ok(())
-    }
-
-    /// Removes this checkpoint's share of an inode's items, and carries the inode over if more are left. That makes the
-    /// next checkpoint clear it again, so it cannot be done once the delta has put anything in their place.
-    fn clear_items(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
-        let can_be_carried = delta.items().is_empty() && delta.spans().is_empty();
-        for old in self.storage.scan(row::items(inode, &Key::all())) {
-            if can_be_carried && self.deletable_rows == 0 {
-                self.carried_inodes.push(inode);
-                break;
-            }
-            self.batch.insert(old?.0.to_vec(), None);
-            self.deletable_rows = self.deletable_rows.saturating_sub(1);
-        }
-        Ok(())
-    }
-
-    /// Replaces each row that the delta overlaps by what is left of it, and adds the delta's own spans.
-    fn add_spans(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
-        let mut spans = Spans::default();
-        for old in self.overlapped_spans(inode, delta)? {
-            self.batch.insert(row::span(inode, old.stripes.end), None);
-            spans.cover(old, drop);
-        }
-        let cleared = (delta.older() == Older::Cleared).then(|| Span::hole(0..u64::MAX));
-        for span in cleared.into_iter().chain(joined(delta.spans().iter())) {
-            spans.cover(self.place(inode, span), |hidden| self.free(hidden));
-        }
-        for span in spans.iter().filter(|span| span.place != Place::Hole) {
-            self.batch.extend(span_rows(inode, &span));
+    /// Adds an inode's changes, and works off its leftover. The first `own_rows` of that cost no budget.
+    fn add_rows(
+        &mut self,
+        inode: InodeId,
+        before: Option<&Arc<Leftover>>,
+        layers: &[u32],
+        delta: Option<&Delta>,
+        own_rows: usize,
+    ) -> Result<()> {
+        let (none, mut budget) = (Leftover::default(), self.budget + own_rows);
+        let before = before.map_or(&none, |it| it);
+        let mut rows = Rows::new(self, inode, before.clone(), layers);
+        delta.map_or(Ok(()), |delta| rows.add(delta))?;
+        let after = rows.work_off(&mut budget)?;
+        self.budget = self.budget.min(budget);
+        if after != *before {
+            let row = (!after.is_empty()).then(|| after.to_row(inode));
+            self.set::<format::LeftoverRow>(row::of(Kind::Leftover, inode), row.as_ref());
+            self.leftovers.push((inode, after));
         }
         Ok(())
     }
@@ -382,38 +384,16 @@ impl Writes<'_> {
     }
 
     /// Counts a span that is new to the index, and returns it as its row is to have it.
-    pub(crate) fn place(&mut self, inode: InodeId, span: Span) -> Span {
+    fn place(&mut self, inode: InodeId, span: Span) -> Span {
         let span = self.pack.add(inode, span);
         self.segments.add(&span);
         span
     }
 
     /// Counts addresses that no row will refer to any more.
-    pub(crate) fn free(&mut self, addresses: Range<u64>) {
+    fn free(&mut self, addresses: Range<u64>) {
         self.segments.remove(addresses.clone());
         self.dead.insert(addresses);
-    }
-
-    /// The spans in the index that a delta overlaps. One may come twice. A hole may hide any number, so those beyond
-    /// this checkpoint's share stay where they are, and that part of the hole is carried over.
-    fn overlapped_spans(&mut self, inode: InodeId, delta: &Delta) -> Result<Vec<Span>> {
-        let stripes_of = |are_holes| -> RangeSet<u64> {
-            let spans = delta.spans().iter().filter(|span| (span.place == Place::Hole) == are_holes);
-            spans.map(|span| span.stripes).collect()
-        };
-        let (written, mut holes) = match delta.older() {
-            Older::Absent => return Ok(Vec::new()),
-            Older::Shown => (stripes_of(false), stripes_of(true)),
-            Older::Cleared => (stripes_of(false), stripes_of(false).gaps(&(0..u64::MAX)).collect()),
-        };
-        let mut spans = self.storage.spans_in(inode, &holes, self.deletable_rows + 1)?;
-        if let Some(first_left) = spans.split_off(self.deletable_rows.min(spans.len())).pop() {
-            not_empty(Some(0..first_left.stripes.start)).for_each(|done| holes.remove(done));
-            self.carried_holes.extend(holes.into_iter().map(|stripes| (inode, stripes)));
-        }
-        self.deletable_rows -= spans.len();
-        spans.extend(self.storage.spans_in(inode, &written, usize::MAX)?);
-        Ok(spans)
     }
 
     /// Returns the blocks that are now wholly dead. Each that is partly dead keeps a count in the index.

@@ -18,8 +18,8 @@ use crate::disk::Disk;
 use crate::error::Result;
 use crate::span::Place;
 use crate::{
-    Identity, Options, checkpoint, kept, migrate, record, replicas, run_ends, segments, span, state,
-    superblock, wal_batch,
+    Identity, Options, checkpoint, kept, leftover, migrate, record, replicas, run_ends, segments, span,
+    state, superblock, wal_batch,
 };
 
 /// Brings a store from one version to the next, before anything else reads it. The new version is recorded only
@@ -101,6 +101,10 @@ forms! {
     struct Kept for kept::Kept { 0 version: Version, 1 eras: Range<Era>, 2 layer: u32 }
     pub(crate) struct Keep for kept::Keep { 0 inode: InodeId, 1 version: Version, 2 metadata: Metadata, 3 until: Era }
     pub(crate) struct LayerSpan for kept::LayerSpan { 0 stripes: Range<u64>, 1 span: Option<Span> }
+    pub(crate) struct LeftoverRow for leftover::LeftoverRow {
+        0 inode: InodeId, 1 holes: Vec<(Range<u64>, Option<u32>)>, 2 has_items: bool, 3 heir_of_items: Option<u32>,
+        4 dropped: Map<u32, u64>,
+    }
     pub(crate) struct Eras for snapshot::Eras { 0 newest: Era, 1 decided: Era, 2 live: Set<Era> }
     struct ReplicaState for entry::ReplicaState {
         0 committed: Version, 1 last: Version, 2 recovery_entry: bool, 3 promised: u64, 4 partial: bool,

@@ -7,14 +7,15 @@
 //! has none of its own, and to free the rest.
 //!
 //! The write path reads nothing for this. A memtable only notes where in an inode's changes each [`Step`] falls, and the
-//! checkpoint [moves the rows](write).
+//! checkpoint moves the rows.
 
 mod held;
 mod read;
-mod write;
 
 use std::ops::Range;
 
+use bytes::Bytes;
+use sixfold_format::Form;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::{Life, Metadata};
@@ -23,10 +24,10 @@ use sixfold_protocol::{InodeId, Version};
 
 pub(crate) use self::held::held_alone;
 pub(crate) use self::read::{Base, all_spans_from, check_row, find_metadata, listed, span_at, span_in};
-pub(crate) use self::write::{Mover, span_row};
+use crate::format::{self, row};
 use crate::memtable::Delta;
 use crate::record::fragment_range_spans;
-use crate::span::Span;
+use crate::span::{Place, Span};
 use crate::{Replica, WalRecord};
 
 /// A version that is kept.
@@ -79,6 +80,26 @@ pub(crate) struct Stage {
 pub(crate) struct LayerSpan {
     pub stripes: Range<u64>,
     pub span: Option<Span>,
+}
+
+impl From<LayerSpan> for Span {
+    fn from(LayerSpan { stripes, span }: LayerSpan) -> Self {
+        span.unwrap_or(Self::hole(stripes))
+    }
+}
+
+impl From<Span> for LayerSpan {
+    fn from(span: Span) -> Self {
+        Self { stripes: span.stripes.clone(), span: (span.place != Place::Hole).then_some(span) }
+    }
+}
+
+/// The value for a span's key, which is in a head or in a layer.
+pub(crate) fn span_row(key: &[u8], span: &Span) -> Bytes {
+    match row::kept_span_owner(key) {
+        Some(_) => format::LayerSpan::to_bytes(&span.clone().into()),
+        None => format::Span::to_bytes(span),
+    }
 }
 
 impl History {
@@ -134,6 +155,6 @@ impl Replica {
 }
 
 /// Replies and locks come and go all the time, and mean nothing in a snapshot. A kept version shows the head's.
-fn is_kept(key: &Key) -> bool {
+pub(crate) fn is_kept(key: &Key) -> bool {
     !matches!(key.0.first(), Some(&(Key::REPLY_CACHE | Key::ADVISORY_LOCKS)))
 }

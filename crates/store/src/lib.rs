@@ -24,6 +24,7 @@ mod job;
 mod kept;
 mod kept_copies;
 mod ledger;
+mod leftover;
 mod lock_keys;
 mod lookup;
 mod memtable;

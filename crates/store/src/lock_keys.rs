@@ -4,6 +4,7 @@
 //! of deleted rows. A checkpoint that changes a lock makes that scan instead, in the background.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
 use sixfold_format::Form;
@@ -13,7 +14,7 @@ use sixfold_protocol::item::Key;
 use crate::disk::Batch;
 use crate::error::Result;
 use crate::format::{self, row};
-use crate::memtable::{Delta, Older};
+use crate::memtable::Delta;
 use crate::storage::Storage;
 
 /// An inode has fewer locks than this, unless a faulty writer has made them up. Then only the first are listed.
@@ -36,45 +37,22 @@ pub(crate) fn read(
     Ok(deltas.iter().fold(stored.unwrap_or_default(), |keys, delta| changed_by(delta, keys)))
 }
 
-/// Adds to a checkpoint's batch what `delta` does to an inode's row.
-pub(crate) fn update(storage: &Storage, inode: InodeId, delta: &Delta, batch: &mut Batch) -> Result<()> {
-    let changes = delta.items().range(Key::family(Key::ADVISORY_LOCKS)).count();
-    let stored = match delta.older() {
-        Older::Shown | Older::Absent if changes == 0 => return Ok(()),
-        Older::Shown => scan(storage, inode, LISTED_MAX + changes)?,
-        Older::Cleared | Older::Absent => BTreeSet::new(),
-    };
-    batch.extend([to_write(inode, &changed_by(delta, stored))]);
-    Ok(())
-}
-
-/// The same for a delta that may have stages.
-pub(crate) fn update_in_stages(
-    storage: &Storage,
-    inode: InodeId,
-    delta: &Delta,
-    batch: &mut Batch,
-) -> Result<()> {
-    let stored = read(storage, inode, &[], true)?;
-    let after = |keys, delta: &Delta| {
-        changed_by(delta, if delta.older() == Older::Shown { keys } else { BTreeSet::new() })
-    };
-    let keys = delta.in_order().fold(stored.clone(), after);
-    batch.extend((keys != stored).then(|| to_write(inode, &keys)));
-    Ok(())
-}
-
 /// Makes the row of an inode from its items.
 pub(crate) fn rebuild(storage: &Storage, inode: InodeId, batch: &mut Batch) -> Result<()> {
-    let keys = scan(storage, inode, LISTED_MAX)?;
+    let keys = listed(storage.scan(items(inode)))?;
     batch.extend((!keys.is_empty()).then(|| to_write(inode, &keys)));
     Ok(())
 }
 
-fn scan(storage: &Storage, inode: InodeId, limit: usize) -> Result<BTreeSet<Key>> {
-    let rows = storage.scan(row::items(inode, &Key::family(Key::ADVISORY_LOCKS)));
+/// The rows of an inode's locks.
+pub(crate) fn items(inode: InodeId) -> Range<Vec<u8>> {
+    row::items(inode, &Key::family(Key::ADVISORY_LOCKS))
+}
+
+/// The keys that are listed of those.
+pub(crate) fn listed(rows: impl Iterator<Item = Result<(Bytes, Bytes)>>) -> Result<BTreeSet<Key>> {
     let keys = rows.map(|row| Ok(Key(Bytes::copy_from_slice(&row?.0[row::INODE_PREFIX..]))));
-    keys.filter(|key| key.as_ref().map_or(true, is_listable)).take(limit).collect()
+    keys.filter(|key| key.as_ref().map_or(true, is_listable)).take(LISTED_MAX).collect()
 }
 
 fn changed_by(delta: &Delta, mut keys: BTreeSet<Key>) -> BTreeSet<Key> {
@@ -92,6 +70,6 @@ fn is_listable(key: &Key) -> bool {
     key.0.len() <= KEY_BYTES_MAX
 }
 
-fn to_write(inode: InodeId, keys: &BTreeSet<Key>) -> (Vec<u8>, Option<Bytes>) {
+pub(crate) fn to_write(inode: InodeId, keys: &BTreeSet<Key>) -> (Vec<u8>, Option<Bytes>) {
     (row::of(row::Kind::LockKeys, inode), (!keys.is_empty()).then(|| format::LockKeys::to_bytes(keys)))
 }

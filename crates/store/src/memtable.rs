@@ -19,6 +19,7 @@ use sixfold_protocol::{FRAGMENT, InodeId, Version};
 
 use crate::Patch;
 use crate::kept::{Stage, Step};
+use crate::leftover::{Leftover, Leftovers};
 use crate::record::{change_spans, fragment_range_spans, lost_spans};
 use crate::span::{Dead, STRIDE, Span, Spans, not_empty};
 
@@ -30,6 +31,8 @@ const UNSORTED_ITEMS_MAX: usize = 2048;
 pub(crate) struct Memtables {
     active: Memtable,
     frozen: Option<Arc<Memtable>>,
+    /// As the last checkpoint that has finished has left them. They lie below both memtables.
+    leftovers: Leftovers,
 }
 
 /// All changes between two checkpoints.
@@ -45,8 +48,10 @@ pub(crate) struct Memtable {
     deleted_stripes: u64,
     /// Some change hides fragments or items, if the index has any there. Only the checkpoint finds out whether it has.
     may_free: bool,
-    /// The next checkpoint is due at once, mostly because the last has left some deleting to it.
-    has_carried: bool,
+    /// The next checkpoint is due at once.
+    is_urgent: bool,
+    /// The bytes of the records, and of the rows that they do not spell out.
+    charged_bytes: u64,
 }
 
 /// The changes to one inode. A fragment that is written again replaces the last, so a hot file stays small.
@@ -92,6 +97,10 @@ pub(crate) enum Older {
 }
 
 impl Memtables {
+    pub(crate) fn over(leftovers: Leftovers) -> Self {
+        Self { leftovers, ..Self::default() }
+    }
+
     /// Lets `change` alter an inode's delta in the active memtable. It returns how many stripes it has deleted.
     pub(crate) fn edit(
         &mut self,
@@ -112,39 +121,16 @@ impl Memtables {
             || !active.dead.is_empty();
         match delta.stages.last().map(|stage| &stage.step) {
             // Reads show a mend only once the index has it.
-            Some(Step::Mend(_)) => active.has_carried = true,
+            Some(Step::Mend(_)) => active.is_urgent = true,
             // Only the checkpoint finds out how much that frees.
             Some(Step::Drop(_)) => active.deleted_stripes = u64::MAX,
             Some(Step::Keep(..)) | None => {}
         }
     }
 
-    /// Puts a hole that the last checkpoint has not finished with below an inode's delta in the active memtable.
-    pub(crate) fn carry_hole(&mut self, inode: InodeId, stripes: Range<u64>) {
-        self.active.has_carried = true;
-        self.edit(inode, 0, |delta, _| {
-            let delta = delta.oldest_mut();
-            if delta.older == Older::Shown {
-                delta
-                    .spans
-                    .gaps(&stripes)
-                    .into_iter()
-                    .for_each(|gap| delta.spans.cover(Span::hole(gap), drop));
-            } else {
-                // Even if the inode is new, the index has spans of the one that was erased before it.
-                delta.older = Older::Cleared;
-            }
-            0
-        });
-    }
-
-    /// Goes on hiding all that the index has of an inode which the last checkpoint has not finished clearing.
-    pub(crate) fn carry_inode(&mut self, inode: InodeId) {
-        self.active.has_carried = true;
-        self.edit(inode, 0, |delta, _| {
-            delta.oldest_mut().older = Older::Cleared;
-            0
-        });
+    /// Notes that the next checkpoint may write so many more bytes, as rows or as fragments.
+    pub(crate) fn charge(&mut self, bytes: u64) {
+        self.active.charged_bytes += bytes;
     }
 
     /// The bytes of the extent store that the next checkpoint is to free.
@@ -158,8 +144,36 @@ impl Memtables {
         self.frozen.insert(Arc::new(std::mem::take(&mut self.active))).clone()
     }
 
-    pub(crate) fn forget_frozen(&mut self) {
+    /// Takes the leftovers that its checkpoint has changed.
+    pub(crate) fn forget_frozen(&mut self, leftovers: Vec<(InodeId, Leftover)>) {
         self.frozen = None;
+        for (inode, leftover) in leftovers {
+            match leftover.is_empty() {
+                true => self.leftovers.remove(&inode),
+                false => self.leftovers.insert(inode, Arc::new(leftover)),
+            };
+        }
+    }
+
+    pub(crate) fn leftovers(&self) -> &Leftovers {
+        &self.leftovers
+    }
+
+    /// The layers of an inode that have been dropped, and of which the index may have rows.
+    pub(crate) fn dropped_layers(&self, inode: InodeId) -> impl Iterator<Item = u32> {
+        let lately = self.stages_of(inode).filter_map(|stage| match &stage.step {
+            Step::Drop(dropped) => Some(dropped.layer),
+            _ => None,
+        });
+        self.leftovers.get(&inode).into_iter().flat_map(|it| it.dropped.keys().copied()).chain(lately)
+    }
+
+    /// Whether any of the spans that the index has in an inode's head at these stripes may be outdated.
+    pub(crate) fn hide_any(&self, inode: InodeId, stripes: &Range<u64>) -> bool {
+        let hides =
+            |it: &Delta| it.older != Older::Shown || it.spans.within(stripes.clone()).next().is_some();
+        self.deltas_of(inode).any(hides)
+            || self.leftovers.get(&inode).is_some_and(|it| it.holes.overlaps(stripes))
     }
 
     pub(crate) fn has_frozen(&self) -> bool {
@@ -197,12 +211,17 @@ impl Memtables {
         self.both().map(|memtable| memtable.fragments_in_memory * STRIDE as u64).sum()
     }
 
+    /// About what they will write in all, to the index too.
+    pub(crate) fn claimed_bytes(&self) -> u64 {
+        self.both().map(Memtable::claimed_bytes).sum()
+    }
+
     pub(crate) fn bulk_bytes(&self) -> u64 {
         self.both().map(Memtable::bulk_bytes).sum()
     }
 
     pub(crate) fn may_free(&self) -> bool {
-        self.both().any(Memtable::may_free)
+        self.both().any(Memtable::may_free) || !self.leftovers.is_empty()
     }
 
     fn both(&self) -> impl Iterator<Item = &Memtable> {
@@ -231,8 +250,16 @@ impl Memtable {
         self.may_free
     }
 
-    pub(crate) fn has_carried(&self) -> bool {
-        self.has_carried
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
+    pub(crate) fn has(&self, inode: InodeId) -> bool {
+        self.deltas.contains_key(&inode)
+    }
+
+    pub(crate) fn claimed_bytes(&self) -> u64 {
+        self.charged_bytes.max(self.fragments_in_memory * STRIDE as u64)
     }
 }
 
@@ -253,17 +280,13 @@ impl Delta {
         &self.stages
     }
 
-    pub(crate) fn moved(&self) -> impl Iterator<Item = &Range<u64>> {
-        self.moved.iter()
+    pub(crate) fn moved(&self) -> &RangeSet<u64> {
+        &self.moved
     }
 
     /// The deltas of the stages, and then this one.
     pub(crate) fn in_order(&self) -> impl Iterator<Item = &Self> {
         self.stages.iter().map(|stage| &stage.delta).chain([self])
-    }
-
-    fn oldest_mut(&mut self) -> &mut Self {
-        if self.stages.is_empty() { self } else { &mut self.stages[0].delta }
     }
 
     fn fragments_in_memory(&self) -> u64 {
@@ -294,11 +317,7 @@ impl Delta {
         }
     }
 
-    pub(crate) fn hides_any(&self, stripes: Range<u64>) -> bool {
-        self.older != Older::Shown || self.spans.within(stripes).next().is_some()
-    }
-
-    /// Notes that the store had no trace of the inode. If the delta erased it or has a carried hole, the index still has rows to delete.
+    /// Notes that the store had no trace of the inode. If the delta erased it or has a hole, the index still has rows to delete.
     pub(crate) fn mark_new(&mut self) {
         if self.older == Older::Shown && self.spans.is_empty() {
             self.older = Older::Absent;

@@ -21,7 +21,7 @@ pub struct Options {
     pub idle: Duration,
     /// A checkpoint also begins when the oldest change is this old, since only a checkpoint frees space.
     pub age: Duration,
-    /// A checkpoint removes at most this many spans of deleted data and items of deleted inodes, and leaves the rest to the next.
+    /// A checkpoint removes or moves at most this many rows of deleted data and dropped versions, and leaves the rest to the next.
     pub deleted_rows: usize,
     /// So many checkpoints save a new tombstone without giving it a row, since it will probably be erased by then.
     pub young_checkpoints: u64,
@@ -66,7 +66,7 @@ impl Default for Options {
             changed_inodes: 16_384,
             idle: Duration::from_secs(2),
             age: Duration::from_secs(30),
-            deleted_rows: 100_000,
+            deleted_rows: 32_768,
             young_checkpoints: 8,
             bulk_fragments: 32,
             cached_replicas: 131_072,
@@ -107,6 +107,11 @@ impl Options {
     /// Deleting this many bytes of fragments brings the next checkpoint forward.
     pub(crate) fn much_deleted_bytes(&self) -> u64 {
         self.wal_bytes.min(SMALL_WAL_BYTES)
+    }
+
+    /// It does so many more for each inode that has changed, so that a small file leaves nothing over.
+    pub(crate) fn own_rows(&self) -> usize {
+        (self.deleted_rows / 4).min(4)
     }
 
     /// The length to which a checkpoint cuts the WAL file that it has emptied, if a burst has made that longer.

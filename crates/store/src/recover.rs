@@ -32,7 +32,7 @@ use crate::storage::Storage;
 use crate::superblock::SuperblockFile;
 use crate::wal::Wal;
 use crate::wal_batch::{Seal, WalFiles};
-use crate::{Identity, Options, read};
+use crate::{Identity, Options, Patch, leftover, read};
 
 /// How far beyond the extent store's files the WAL may point, as it does when the last of them have been lost.
 const LOST_EXTENT_STORE_BYTES_MAX: u64 = 1 << 36;
@@ -165,7 +165,7 @@ impl Recovered {
             .map_err(|error| io::Error::other(error.to_string()))?;
         let mut recovered = Self {
             replicas: Replicas::open(storage.clone(), &mark, options)?,
-            memtables: Memtables::default(),
+            memtables: Memtables::over(leftover::read_all(&storage)?),
             ledger: Ledger::open(storage.clone())?,
             wal: Wal::new(secret, replay.next, wal_files.lengths(), wal_files.firsts()),
             extent_store: ExtentStore::new(mark.extent_store_end),
@@ -173,11 +173,28 @@ impl Recovered {
             superblock,
             mark,
         };
-        let Mark { carried_inodes, carried_holes, .. } = &recovered.mark;
-        recovered.replicas.carry(carried_inodes, carried_holes, &mut recovered.memtables)?;
+        recovered.repeat_carried_deletions()?;
         recovered.replay(&replay.records, &files, options)?;
         recovered.load_bulk_fragments(&files)?;
         Ok(recovered)
+    }
+
+    /// Up to format 11, a checkpoint noted in its mark what it had not finished deleting.
+    fn repeat_carried_deletions(&mut self) -> Result<()> {
+        let holes = self.mark.carried_holes.iter().map(|(inode, stripes)| (*inode, Some(stripes.clone())));
+        for (inode, hole) in holes.chain(self.mark.carried_inodes.iter().map(|inode| (*inode, None))) {
+            self.replicas.update(inode, |_| ())?;
+            self.memtables.edit(inode, 0, |delta, dead| {
+                match hole {
+                    Some(hole) => {
+                        delta.patch(Patch { holes: vec![hole], ..Patch::default() }, Vec::new(), dead)
+                    }
+                    None => delta.clear(dead),
+                }
+                0
+            });
+        }
+        Ok(())
     }
 
     /// Applies the records, and moves the end of the extent store past every address that may have been written.

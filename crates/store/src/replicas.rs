@@ -16,7 +16,7 @@ use sixfold_protocol::metadata::Life;
 use sixfold_protocol::project::Uses;
 use sixfold_protocol::query::{BUCKETS, bucket_of};
 
-use crate::checkpoint::{Hole, Mark};
+use crate::checkpoint::Mark;
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
 use crate::lookup::Deferred;
@@ -326,24 +326,6 @@ impl Replicas {
         } else if counts.tombstones > 0 {
             let cached = &mut self.cache[self.latest];
             cached.next_rows.tombstone = !self.tombstones.push(inode, &cached.state, self.begun);
-        }
-        Ok(())
-    }
-
-    /// Leaves the deletions that a checkpoint has carried over to the next one.
-    pub(crate) fn carry(
-        &mut self,
-        inodes: &[InodeId],
-        holes: &[Hole],
-        memtables: &mut Memtables,
-    ) -> Result<()> {
-        for &inode in inodes {
-            self.load(inode)?.due = self.begun + 1;
-            memtables.carry_inode(inode);
-        }
-        for (inode, stripes) in holes.iter().cloned() {
-            self.load(inode)?.due = self.begun + 1;
-            memtables.carry_hole(inode, stripes);
         }
         Ok(())
     }

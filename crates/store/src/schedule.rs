@@ -97,6 +97,11 @@ impl JobQueue {
         self.is_compacting
     }
 
+    /// Whether a compaction is under way or due, and has not found the disk full.
+    pub(crate) fn awaits_compaction(&self) -> bool {
+        (self.is_compacting || self.uncompacted.is_some()) && !self.is_stalled()
+    }
+
     pub(crate) fn handle_compacted(&mut self) {
         self.is_compacting = false;
     }

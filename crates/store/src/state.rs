@@ -84,6 +84,11 @@ impl State {
         bulk: Vec<Span>,
         memtables: &mut Memtables,
     ) {
+        if let WalRecord::Keep(_) = record {
+            // An inode that has been erased has lost its count.
+            let made = &mut self.replica.history.layers_made;
+            *made = memtables.dropped_layers(inode).map(|layer| layer + 1).fold(*made, u32::max);
+        }
         memtables.edit(inode, bulk.iter().map(Span::count).sum(), |delta, dead| {
             let stripes_before = self.stripes();
             if !std::mem::replace(&mut self.exists, true) {

@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use rangemap::RangeSet;
 use sixfold_format::Form;
 use sixfold_protocol::InodeId;
 
@@ -116,32 +115,6 @@ impl Storage {
     pub(crate) fn spans(&self, inode: InodeId, stripes: Range<u64>) -> impl Iterator<Item = Result<Span>> {
         let spans = self.values::<format::Span>(row::spans(inode, &stripes));
         spans.take_while(move |span| !matches!(span, Ok(span) if span.stripes.start >= stripes.end))
-    }
-
-    /// The whole of each span in the index that has any of `stripes`, once, up to a `limit` of spans.
-    ///
-    /// A search passes the deleted rows up to the next live one. The next search begins where that one has ended, so that
-    /// many ranges close together do not each pass the same rows.
-    pub(crate) fn spans_in(
-        &self,
-        inode: InodeId,
-        stripes: &RangeSet<u64>,
-        limit: usize,
-    ) -> Result<Vec<Span>> {
-        let (mut found, mut searched) = (Vec::new(), 0);
-        for range in stripes.iter() {
-            let keys = row::spans(inode, &(searched.max(range.start)..range.end));
-            searched = range.end.saturating_add(row::SPAN_STRIPES_MAX);
-            for span in self.values::<format::Span>(keys).take(limit - found.len()) {
-                let span = span?;
-                if span.stripes.start >= range.end {
-                    searched = span.stripes.end - 1;
-                    break;
-                }
-                found.push(span);
-            }
-        }
-        Ok(found)
     }
 
     pub(crate) fn commit(&self, batch: Batch) -> Result<()> {

@@ -19,7 +19,7 @@ use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, Version, unless_plant
 
 pub use self::history::At;
 use crate::capacity::Capacity;
-use crate::checkpoint::{Checkpoint, Mark};
+use crate::checkpoint::{self, Checkpoint, Mark};
 use crate::disk::{Disk, FileName, OtherStores};
 use crate::drives::mover::Pressure;
 use crate::drives::owed::{self, Runs as OwedRuns};
@@ -54,6 +54,9 @@ use crate::{
 
 /// A page of extents takes at most this many spans from each memtable, and from the index.
 const PAGE_SPANS: usize = 2048;
+
+/// A checkpoint works off so many rows however full the disk is, since nothing else would make room.
+const BUDGET_MIN: usize = 256;
 
 /// Extents in order, and the stripe up to which they are complete.
 pub type Extents = (Vec<Extent>, u64);
@@ -183,7 +186,7 @@ impl Store {
         let mut checkpoint = store.freeze();
         store.superblock.allow_now(store.checkpoint, &store.storage)?;
         checkpoint.run(&store.storage)?;
-        store.finish_checkpoint(Box::new(checkpoint))?;
+        store.finish_checkpoint(Box::new(checkpoint));
         store.segment_checker = segments::check(&store.storage, &mut store.superblock)?;
         run_ends::note_end(&store.storage, store.superblock(), identity.server.slot(), store.next_batch())?;
         store.begin_run()?;
@@ -229,12 +232,17 @@ impl Store {
         }
         let logged =
             LoggedRecord { serial: self.wal.serial() + 1, inode, record: record.without(&bulk), bulk };
+        let mut bytes = 0;
         if let Some(record) = self.ledger.apply(record) {
             self.replicas.update(inode, |state| {
-                state.apply(inode, record, logged.bulk.clone(), &mut self.memtables)
+                let changed = self.memtables.active().deltas().len();
+                state.apply(inode, record, logged.bulk.clone(), &mut self.memtables);
+                if self.memtables.active().deltas().len() > changed {
+                    bytes += checkpoint::inode_bytes(state.replica());
+                }
             })?;
         }
-        self.wal.append(&logged, &self.extent_store);
+        self.memtables.charge(bytes + self.wal.append(&logged, &self.extent_store));
         self.stats.records += 1;
         Ok(())
     }
@@ -797,7 +805,7 @@ impl Store {
                 self.wal.release(&self.extent_store);
                 self.count_extent_store_bytes(pack.bytes());
             }
-            StoreWork::Checkpoint(checkpoint) => self.finish_checkpoint(checkpoint)?,
+            StoreWork::Checkpoint(checkpoint) => self.finish_checkpoint(checkpoint),
             StoreWork::Drop(_) => {}
             StoreWork::Compact(_) => {
                 self.jobs.handle_compacted();
@@ -838,11 +846,19 @@ impl Store {
         let free_bytes = self.unclaimed().free_bytes();
         self.wal.bytes() >= self.options.wal_bytes.min(self.unclaimed().wal_bytes().max(1))
             || self.memtables.active().deltas().len() >= self.options.changed_inodes
-            || self.memtables.active().has_carried()
+            || self.memtables.active().is_urgent()
+            || !self.memtables.leftovers().is_empty() && self.budget() > 0
             || self.drives.unsaved().is_some_and(|(bytes, rows)| bytes > free_bytes / 4 || rows >= self.options.deleted_rows)
             // Bulk fragments take next to no room in the WAL, but may replace as many that only a checkpoint frees.
             || self.memtables.active().bulk_bytes() > free_bytes / 4
             || free_bytes == 0 && self.memtables.active().may_free() && !self.repacker.is_running()
+    }
+
+    /// How many rows of leftovers the next checkpoint may work off. On a disk that is short of room, checkpoints take turns
+    /// with the compactions that free what they have left behind.
+    fn budget(&self) -> usize {
+        let (most, room) = (self.options.deleted_rows, self.unclaimed().movable_rows() as usize);
+        if room < most && self.jobs.awaits_compaction() { 0 } else { room.max(BUDGET_MIN).min(most) }
     }
 
     /// Does nothing while the last checkpoint is still running. The WAL then grows meanwhile.
@@ -895,12 +911,13 @@ impl Store {
             self.options,
         )
         .with_ledger(self.ledger.freeze())
+        .with_leftovers(self.memtables.leftovers(), self.budget())
         .with_moved((!self.drives.is_unused()).then(|| self.drives.begin_checkpoint()))
     }
 
-    fn finish_checkpoint(&mut self, mut checkpoint: Box<Checkpoint>) -> Result<()> {
+    fn finish_checkpoint(&mut self, mut checkpoint: Box<Checkpoint>) {
         let (extent_store_end, outcome) = (checkpoint.extent_store_end(), checkpoint.take_outcome());
-        self.memtables.forget_frozen();
+        self.memtables.forget_frozen(outcome.leftovers);
         self.jobs.push(StoreWork::Compact(Some(checkpoint)));
         self.checkpoint_room = None;
         self.replicas.finish_checkpoint();
@@ -912,7 +929,6 @@ impl Store {
         self.stats.checkpoints += 1;
         self.stats.index_writes += outcome.inodes;
         self.count_extent_store_bytes(outcome.written_bytes);
-        self.replicas.carry(&outcome.carried_inodes, &outcome.carried_holes, &mut self.memtables)
     }
 
     fn reclaim(&mut self, mut freed: Vec<Range<u64>>, unused_segments: Vec<u64>, extent_store_end: u64) {
@@ -949,9 +965,7 @@ impl Store {
     /// memtable has changed since are left out, or the old bytes would overwrite the new.
     fn rewrite(&mut self, spans: Vec<(InodeId, FragmentRange)>) -> Result<()> {
         for (inode, mut fragment_range) in spans {
-            for delta in self.memtables.deltas_of(inode) {
-                fragment_range.extents.retain(|extent| !delta.hides_any(extent.stripes.clone()));
-            }
+            fragment_range.extents.retain(|extent| !self.memtables.hide_any(inode, &extent.stripes));
             if !fragment_range.extents.is_empty() && self.has_room() {
                 self.log(inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }))?;
             }
@@ -964,14 +978,14 @@ impl Store {
         self.capacity = self.capacity.less(bytes);
     }
 
-    /// The capacity that will be left once all that has been logged is in the WAL and the extent store.
+    /// The capacity that will be left once all that has been logged is in the WAL, the extent store and the index.
     fn unclaimed(&self) -> Capacity {
         self.unclaimed_after(0)
     }
 
     /// The same if so many more bytes go to the WAL.
     fn unclaimed_after(&self, wal_bytes: u64) -> Capacity {
-        let fragment_bytes = self.memtables.unwritten_bytes() + self.extent_store.unwritten_bytes();
-        self.capacity.less(fragment_bytes + self.wal.claimed_bytes(wal_bytes, &self.options))
+        let claimed_bytes = self.memtables.claimed_bytes() + self.extent_store.unwritten_bytes();
+        self.capacity.less(claimed_bytes + self.wal.claimed_bytes(wal_bytes, &self.options))
     }
 }

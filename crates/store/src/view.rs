@@ -48,7 +48,7 @@ impl<'a> View<'a> {
         entries.iter().for_each(|entry| {
             prepared.apply(entry.version, entry.change.clone(), Vec::new(), &mut Dead::new());
         });
-        Self { storage, inode, memtables, prepared, layer: None, base: Base::head(inode) }
+        Self { storage, inode, memtables, prepared, layer: None, base: Base::head(inode, memtables) }
     }
 
     /// The view of a kept version instead.

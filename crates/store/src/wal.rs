@@ -89,7 +89,8 @@ impl Wal {
         }
     }
 
-    pub(crate) fn append(&mut self, logged: &LoggedRecord, extent_store: &ExtentStore) {
+    /// Returns the record's size.
+    pub(crate) fn append(&mut self, logged: &LoggedRecord, extent_store: &ExtentStore) -> u64 {
         assert_eq!(logged.serial, self.serial + 1);
         self.serial = logged.serial;
         let waiter = (!matches!(logged.record, WalRecord::Committed(_)))
@@ -97,14 +98,16 @@ impl Wal {
         let address = logged.bulk.first().and_then(|span| Some(span.addresses()?.start));
         self.unsynced.extend(waiter.map(|waiter| (waiter, 1 + u8::from(address.is_some()))));
         let add_to = |group: &mut Group| {
+            let before = group.records.len();
             wal_batch::push(logged, &mut group.records);
             group.waiters.extend(waiter);
+            (group.records.len() - before) as u64
         };
         if address.is_none() && !self.held.contains_key(&logged.inode) {
             return add_to(&mut self.gathering);
         }
         let mut group = Group::default();
-        add_to(&mut group);
+        let bytes = add_to(&mut group);
         let (record, fragments) =
             (Some(Held::Record(group)), address.map(|address| Held::Fragments(address, waiter)));
         let order = match logged.record.can_be_forgotten() {
@@ -113,6 +116,7 @@ impl Wal {
         };
         self.held.entry(logged.inode).or_default().extend(order.into_iter().flatten());
         self.release_inode(logged.inode, extent_store);
+        bytes
     }
 
     /// Lets go of the records that no longer wait for the extent store.

@@ -63,6 +63,8 @@ pub(crate) enum Kind {
     KeptVersion = 42,
     /// Nothing: what the store knows of the [eras](super::Eras).
     Eras = 43,
+    /// An inode of which some rows are not where they belong: its [leftover](super::LeftoverRow).
+    Leftover = 44,
 }
 
 /// A longer span is stored as several. So a search for the spans of some stripes knows at which key to stop, and does
@@ -236,8 +238,15 @@ pub(crate) fn outside(buckets: &BTreeSet<u16>) -> Vec<Range<Vec<u8>>> {
 
 /// The bucket that a row of any other kind belongs to, if it belongs to one.
 pub(crate) fn bucket_in(key: &[u8]) -> Option<u16> {
-    let ends_in_inode =
-        [Kind::Unsettled, Kind::Bulk, Kind::Quarantined, Kind::LockKeys, Kind::Aside, Kind::KeptVersion];
+    let ends_in_inode = [
+        Kind::Unsettled,
+        Kind::Bulk,
+        Kind::Quarantined,
+        Kind::LockKeys,
+        Kind::Aside,
+        Kind::KeptVersion,
+        Kind::Leftover,
+    ];
     match key[0] {
         kind if kind == Kind::Digest as u8 => Some(u16::from_be_bytes(*key.last_chunk()?)),
         kind if ends_in_inode.iter().any(|it| *it as u8 == kind) => {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::item::Key;
@@ -13,6 +14,7 @@ use super::{History, Keep, Kept, Step};
 use crate::disk::Cache;
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
+use crate::leftover::{Heir, Leftover};
 use crate::lookup::Deferred;
 use crate::memtable::Memtables;
 use crate::read;
@@ -29,29 +31,45 @@ pub(crate) struct Base {
     inode: InodeId,
     /// The newest is first.
     layers: Vec<u32>,
+    leftover: Option<Arc<Leftover>>,
 }
 
 impl Base {
-    pub(crate) fn head(inode: InodeId) -> Self {
-        Self { inode, layers: Vec::new() }
+    pub(crate) fn head(inode: InodeId, memtables: &Memtables) -> Self {
+        Self { inode, layers: Vec::new(), leftover: memtables.leftovers().get(&inode).cloned() }
     }
 
-    /// A layer that has been dropped counts until a checkpoint has moved its rows.
+    /// A layer that has been dropped counts until checkpoints have moved its rows.
     pub(crate) fn of(inode: InodeId, kept: &Kept, history: &History, memtables: &Memtables) -> Self {
-        let dropped = memtables.stages_of(inode).filter_map(|stage| match &stage.step {
-            Step::Drop(dropped) => Some(dropped),
-            _ => None,
-        });
-        let all = history.kept.iter().chain(dropped).map(|other| other.layer);
+        let all = history.layers().into_iter().chain(memtables.dropped_layers(inode));
         let mut layers = Vec::from_iter(all.filter(|layer| *layer >= kept.layer));
         layers.sort_unstable_by(|a, b| b.cmp(a));
-        Self { inode, layers }
+        Self { layers, ..Self::head(inode, memtables) }
+    }
+
+    /// Whether this version has the rows that wait in the head for an heir.
+    fn inherits(&self, heir: Heir) -> bool {
+        self.layers.last().zip(heir).is_some_and(|(own, heir)| *own <= heir)
+    }
+
+    /// The head's spans that have any of `stripes`, as far as this version has them.
+    fn head_spans(&self, storage: &Storage, stripes: Range<u64>) -> impl Iterator<Item = Result<Span>> {
+        let holes = self.leftover.iter().flat_map(|it| it.holes.overlapping(&stripes));
+        let hidden = holes.filter(|(_, heir)| !self.inherits(**heir)).map(|(hole, _)| hole.clone());
+        let shown = Vec::from_iter(RangeSet::from_iter(hidden).gaps(&stripes));
+        shown.into_iter().flat_map(move |shown| {
+            let spans = storage.spans(self.inode, shown.clone());
+            spans.filter_map(move |span| span.map(|span| span.within(&shown)).transpose())
+        })
     }
 
     /// The first page of `keys`, and where it ends. It may have absent items.
     pub(crate) fn page(&self, storage: &Storage, keys: Range<Key>) -> Result<(Items, Key)> {
         let _still = (!self.layers.is_empty()).then(|| storage.hold_commits());
-        let (mut items, mut end) = stored_page(storage, self.inode, keys.clone())?;
+        let (mut items, mut end) = match self.leftover.as_ref().and_then(|it| it.items) {
+            Some(heir) if !self.inherits(heir) => (Items::new(), keys.end.clone()),
+            _ => stored_page(storage, self.inode, keys.clone())?,
+        };
         for &layer in &self.layers {
             let mut failure = Ok(());
             let rows = storage.scan(row::kept_items(self.inode, layer, &(keys.start.clone()..end.clone())));
@@ -78,12 +96,12 @@ impl Base {
         limit: usize,
     ) -> Result<Vec<Span>> {
         if self.layers.is_empty() {
-            return storage.spans(self.inode, stripes).take(limit).collect();
+            return self.head_spans(storage, stripes).take(limit).collect();
         }
         let (_still, mut found) = (storage.hold_commits(), Vec::new());
         while !stripes.is_empty() && found.len() < limit {
             let (mut window, mut spans) = (stripes.clone(), Spans::default());
-            lay(storage.spans(self.inode, window.clone()), &mut window, &mut spans)?;
+            lay(self.head_spans(storage, window.clone()), &mut window, &mut spans)?;
             for &layer in &self.layers {
                 let rows =
                     storage.values::<format::LayerSpan>(row::kept_spans(self.inode, layer, window.start));

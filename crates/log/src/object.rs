@@ -184,6 +184,16 @@ impl<'a, S: StateMachine> Object<'a, S> {
         self.sessions.lack_of_room(self.id.set(), growth).map_or(Ok(()), |error| Err(error.into()))
     }
 
+    /// Whether some snapshot may have the object.
+    pub fn may_be_in_a_snapshot(&self) -> bool {
+        !self.cache.is_blank() && self.sessions.has_snapshot_from(self.id.set(), self.cache.metadata.tag.born)
+    }
+
+    /// Whether it has not changed since.
+    pub fn is_as_in_a_snapshot(&self) -> bool {
+        !self.cache.is_blank() && self.sessions.has_snapshot_from(self.id.set(), self.cache.metadata.tag.era)
+    }
+
     /// Whether a project may get no more data.
     pub fn is_overdrawn(&self, project: ProjectId) -> bool {
         self.sessions.is_overdrawn(self.id.set(), project, Measure::Bytes)

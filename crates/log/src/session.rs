@@ -112,6 +112,8 @@ pub(crate) struct Session {
     participation: Participation,
     /// The latest era that the server has announced.
     era: Era,
+    /// The latest that it has as a snapshot, or that may become one.
+    last_snapshot: Option<Era>,
     /// The run of the server, once it has told this connection.
     boot: Option<BootId>,
     /// Too many stores of its set lack what this client has seen.
@@ -314,6 +316,11 @@ impl Sessions {
         let mut eras: [Era; SET_SIZE] = std::array::from_fn(|slot| self[set.server(slot)].era);
         eras.sort_unstable();
         eras[SET_SIZE - 2]
+    }
+
+    /// Whether a set may have a snapshot of this era or a later one. One server alone may have old news.
+    pub(crate) fn has_snapshot_from(&self, set: SetId, era: Era) -> bool {
+        self.answering(set).filter(|session| session.last_snapshot >= Some(era)).nth(1).is_some()
     }
 
     pub(crate) fn grow(&mut self, sets: usize) {

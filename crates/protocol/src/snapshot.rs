@@ -51,6 +51,11 @@ impl Eras {
         era < self.decided && !self.live.contains(&era)
     }
 
+    /// The latest era that has ended and is not dead.
+    pub fn last_snapshot(&self) -> Option<Era> {
+        if self.decided < self.newest { Some(Era(self.newest.0 - 1)) } else { self.live.last().copied() }
+    }
+
     /// The longest runs of dead eras, in order.
     pub fn dead(&self) -> impl Iterator<Item = Range<Era>> {
         let starts = [Era(0)].into_iter().chain(self.live.iter().map(|era| era.next()));

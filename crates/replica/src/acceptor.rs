@@ -330,7 +330,10 @@ impl Acceptor {
             }
         }
         let is_needed = entry.is_recovery_entry() || frees_space(entry);
-        Ok((!cx.store.has_room_to_accept(entry, is_needed)).then_some(Obstacle::NoRoom))
+        // The counter has the list of snapshots, and no mount may lock it.
+        let fits = cx.store.has_room_to_accept(entry, is_needed)
+            || inode.is_counter() && cx.store.has_room_to_delete_snapshots();
+        Ok((!fits).then_some(Obstacle::NoRoom))
     }
 
     /// Unsettled inodes stay in memory, and a writer can leave inodes that never settle.
@@ -399,7 +402,9 @@ impl Acceptor {
     pub(crate) fn retry_starved(&mut self, cx: &mut Context, locks: &mut LockTable) -> Result<()> {
         // An entry that still does not fit puts its inode back.
         let mut from = InodeId(0);
-        while let Some(&inode) = self.starved.range(from..).next().filter(|_| cx.store.has_room()) {
+        while let Some(&inode) =
+            self.starved.range(from..).next().filter(|_| cx.store.has_room_to_delete_snapshots())
+        {
             self.starved.remove(&inode);
             self.take_buffered(cx, locks, inode)?;
             from = InodeId(inode.0 + 1);

@@ -11,9 +11,17 @@ const RESERVED_FILES: u64 = 32;
 
 /// The disk's room when it was last measured, less what the store has written since.
 ///
-/// The reserve is kept from new data, so that recoveries and deletions still work on a full disk. Names and file locks
-/// may use its first quarter, so that old directories can take new files once a set has been added. A server that only
-/// follows its set stops at a half, and a burst of writes just before. The last quarter, the floor, is kept from everything: a checkpoint must write before it can free anything.
+/// The reserve is kept from new data, so that recoveries and deletions still work on a full disk. Each kind of change stops
+/// with a part of it left, so that nothing can take the room of what would undo it.
+///
+/// | Left | What stops |
+/// |---|---|
+/// | 3/4 | Names, file locks, and other changes that take rows |
+/// | 5/8, 1/2 | A server that only follows its set: with fragments, and without |
+/// | 9/16, 5/16 | A burst of writes, and its recoveries |
+/// | 1/4, the **floor** | All else that has fragments |
+/// | 1/8 | Deleting files, which takes rows if a snapshot has them |
+/// | 1/32 | Deleting snapshots. A checkpoint must write before it can free anything |
 #[derive(Clone, Copy)]
 pub(crate) struct Capacity {
     space: Space,
@@ -89,6 +97,14 @@ impl Capacity {
 
     pub(crate) fn is_above_floor(self) -> bool {
         self.space.free_bytes > self.reserve_bytes() / 4
+    }
+
+    pub(crate) fn may_delete(self) -> bool {
+        self.space.free_bytes > self.reserve_bytes() / 8
+    }
+
+    pub(crate) fn may_delete_snapshots(self) -> bool {
+        self.space.free_bytes > self.reserve_bytes() / 32
     }
 
     pub(crate) fn pressure(self) -> Pressure {

@@ -1,6 +1,7 @@
 //! The store as its server sees it. It owns the parts, and orders the calls to them.
 
 mod history;
+mod room;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use sixfold_protocol::drive::DriveHealth;
-use sixfold_protocol::entry::{Extent, FragmentRange, LogEntry};
+use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::generation::{Superblock, Synced};
 use sixfold_protocol::inventory::{self, Scope};
 use sixfold_protocol::item::{Key, Page};
@@ -40,7 +41,7 @@ use crate::replicas::{InventoryRows, Replicas};
 use crate::schedule::{CheckpointTimer, JobQueue};
 use crate::scrub::{Repacker, Scrubber};
 use crate::segments::SegmentChecker;
-use crate::span::{SEGMENT, STRIDE};
+use crate::span::SEGMENT;
 use crate::storage::{Storage, check_key};
 use crate::superblock::{Notes, SuperblockFile};
 use crate::verify::Verifier;
@@ -54,9 +55,6 @@ use crate::{
 
 /// A page of extents takes at most this many spans from each memtable, and from the index.
 const PAGE_SPANS: usize = 2048;
-
-/// A checkpoint works off so many rows however full the disk is, since nothing else would make room.
-const BUDGET_MIN: usize = 256;
 
 /// Extents in order, and the stripe up to which they are complete.
 pub type Extents = (Vec<Extent>, u64);
@@ -623,7 +621,7 @@ impl Store {
     /// The room for new data, which leaves out the reserve.
     pub fn space(&self) -> Space {
         let (total_bytes, free_bytes) = self.flash_space();
-        let (spare_bytes, exhausted) = (self.unclaimed().spare_bytes(), !self.unclaimed().is_above_floor());
+        let (spare_bytes, exhausted) = (self.unclaimed().spare_bytes(), !self.unclaimed().may_delete());
         let reclaiming = free_bytes == 0 && self.is_reclaiming();
         let (on_drives, free_on_drives) = self.drives.space();
         // Every write lands on flash.
@@ -637,31 +635,6 @@ impl Store {
     /// What each project takes.
     pub fn uses(&self) -> &sixfold_protocol::project::Uses {
         &self.replicas.uses
-    }
-
-    /// Whether anything at all may be logged: not if the reserve is nearly gone, or the disk lags far behind.
-    pub fn has_room(&self) -> bool {
-        self.unclaimed().is_above_floor()
-            && self.wal.bytes() < self.options.wal_bytes_max()
-            && self.extent_store.unwritten_bytes() < self.options.unwritten_bytes_max()
-    }
-
-    /// Whether a leader's entry may be accepted. Leaders go by the room that they last heard of, so a burst may go on into the
-    /// reserve. Its fragments must leave room for the entries that are `needed` to end it, and theirs for deletions.
-    pub fn has_room_to_accept(&self, entry: &LogEntry, is_needed: bool) -> bool {
-        let (room, fragments) = (self.unclaimed(), entry.change.runs.count() as u64);
-        // While leaders are told of room, all must pass, or they would send a large entry again and again.
-        self.has_room()
-            && (fragments == 0
-                || unless_planted!(room.spare_bytes() > 0, "accept-a-burst-down-to-the-floor", true)
-                || self
-                    .unclaimed_after(entry.weight() as u64)
-                    .may_overrun(fragments * STRIDE as u64, is_needed))
-    }
-
-    /// Whether enough of the reserve would be left for deletions, after a change with so many fragments that no quorum needs.
-    pub fn has_room_to_follow(&self, fragments: usize) -> bool {
-        self.unclaimed().may_follow((fragments * FRAGMENT) as u64)
     }
 
     /// The highest level of anything that the store has ever held. That level has begun, whatever a volume file says.
@@ -854,13 +827,6 @@ impl Store {
             || free_bytes == 0 && self.memtables.active().may_free() && !self.repacker.is_running()
     }
 
-    /// How many rows of leftovers the next checkpoint may work off. On a disk that is short of room, checkpoints take turns
-    /// with the compactions that free what they have left behind.
-    fn budget(&self) -> usize {
-        let (most, room) = (self.options.deleted_rows, self.unclaimed().movable_rows() as usize);
-        if room < most && self.jobs.awaits_compaction() { 0 } else { room.max(BUDGET_MIN).min(most) }
-    }
-
     /// Does nothing while the last checkpoint is still running. The WAL then grows meanwhile.
     fn begin_checkpoint(&mut self) {
         if !self.memtables.has_frozen() {
@@ -966,7 +932,8 @@ impl Store {
     fn rewrite(&mut self, spans: Vec<(InodeId, FragmentRange)>) -> Result<()> {
         for (inode, mut fragment_range) in spans {
             fragment_range.extents.retain(|extent| !self.memtables.hide_any(inode, &extent.stripes));
-            if !fragment_range.extents.is_empty() && self.has_room() {
+            if !fragment_range.extents.is_empty() && self.has_room_to_store(fragment_range.fragments.count())
+            {
                 self.log(inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }))?;
             }
         }

@@ -63,6 +63,11 @@ struct Drive {
     rows_read: u64,
     deleted_rows_passed: u64,
     bays: Vec<MemoryBay>,
+    /// If the index takes room: the bytes of all that has been committed since the last compaction, and of the rows then.
+    index_bytes: Option<u64>,
+    largest_commit: usize,
+    /// What another program has taken.
+    foreign_bytes: u64,
 }
 
 impl MemoryDisk {
@@ -74,6 +79,23 @@ impl MemoryDisk {
     /// Sets the size of the disk. Writes that would pass it fail.
     pub fn set_capacity(&self, bytes: u64) {
         self.0.lock().capacity = Some(bytes);
+    }
+
+    /// Has another program take all the room but so much, or give back what it has taken beyond that.
+    pub fn take_all_but(&self, free_bytes: u64) {
+        let drive = &mut *self.0.lock();
+        drive.foreign_bytes = (drive.foreign_bytes + drive.space().free_bytes).saturating_sub(free_bytes);
+    }
+
+    /// Has the index take room from now on. What a commit replaces keeps its room until a compaction.
+    pub fn charge_for_rows(&self) {
+        let drive = &mut *self.0.lock();
+        drive.index_bytes = Some(drive.contents.row_bytes());
+    }
+
+    /// The most rows that a commit has had since this was last asked.
+    pub fn take_largest_commit(&self) -> usize {
+        std::mem::take(&mut self.0.lock().largest_commit)
     }
 
     /// Makes all syncs fail from now on, or work again.
@@ -207,6 +229,10 @@ impl Snapshot {
             .sum()
     }
 
+    fn row_bytes(&self) -> u64 {
+        self.rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
     fn apply(&mut self, batch: Batch) {
         for (key, value) in batch {
             self.bad_rows.remove(&key);
@@ -231,7 +257,8 @@ impl Snapshot {
 impl Drive {
     fn space(&self) -> Space {
         let total_bytes = self.capacity.unwrap_or(1 << 40);
-        let free_bytes = total_bytes.saturating_sub(self.contents.file_bytes(|_| true) + self.kept_bytes);
+        let other_bytes = self.kept_bytes + self.foreign_bytes + self.index_bytes.unwrap_or(0);
+        let free_bytes = total_bytes.saturating_sub(self.contents.file_bytes(|_| true) + other_bytes);
         Space { total_bytes, free_bytes, ..Space::default() }
     }
 
@@ -377,6 +404,14 @@ impl Index for MemoryDisk {
     fn commit(&self, batch: Batch) -> Result<()> {
         let drive = &mut *self.0.lock();
         drive.uncommitted = None;
+        drive.largest_commit = drive.largest_commit.max(batch.len());
+        if let Some(used) = drive.index_bytes {
+            let bytes =
+                batch.iter().map(|(key, value)| (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64);
+            let bytes = bytes.sum::<u64>().next_multiple_of(BLOCK);
+            drive.space().free_bytes.checked_sub(bytes).ok_or(io::Error::from(ErrorKind::StorageFull))?;
+            drive.index_bytes = Some(used + bytes);
+        }
         if let Err(error) = drive.sync() {
             drive.uncommitted = Some(batch);
             return Err(error.into());
@@ -386,6 +421,8 @@ impl Index for MemoryDisk {
     }
 
     fn compact(&self) -> Result<()> {
+        let drive = &mut *self.0.lock();
+        drive.index_bytes = drive.index_bytes.map(|_| drive.contents.row_bytes());
         Ok(())
     }
 

@@ -14,6 +14,7 @@ use sixfold_protocol::timing::REFILL_WAIT_MAX;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
 use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, STRIPE, WallTime, unless_planted};
 
+use super::charges::{Hole, charge_for_hole};
 use super::directory::entries_if_few;
 use super::view::refuse;
 use super::{Edit, Operation, Step, View};
@@ -478,10 +479,8 @@ fn zero(inode: &mut View, bytes: Range<u64>, attrs: Attrs) -> Step<Attrs> {
     let freed = old_edges.and(freed)?;
     let counts = edges.clone().map(|edge| inode.count_allocated(stripes_of(edge)));
     let counts = counts.into_iter().collect::<Step<Vec<_>>>()?;
-    // An edge is written anew, and only repacking frees its old place.
-    if freed == 0 && counts.iter().any(|count| *count > 0) {
-        inode.check_room(Growth::Slight)?;
-    }
+    let is_whole_file = hole == stripes_of(0..size);
+    charge_for_hole(inode, Hole { freed, edges: counts.iter().sum(), is_whole_file })?;
     // Zeroing part of a hole must not make it take space.
     for (edge, _) in edges.into_iter().zip(counts).filter(|(_, count)| *count > 0) {
         inode.overwrite(edge.start, vec![0; (edge.end - edge.start) as usize].into());

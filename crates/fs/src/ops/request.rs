@@ -216,6 +216,7 @@ impl Request {
         }
         super::seal::check_op(object.state(), &self.op)?;
         check_project(object.state(), &self.op, self.project)?;
+        super::charges::charge_for_kept_version(object, &self.op)?;
         // A change that waits here keeps its mount from serving pages, which a cut may need. So the refusal comes first.
         let next_phase = check_pass(object, &self.op, self.pass)?;
         wait_for_pages(object, &self.op, &mut self.held_up_at, self.may_pause)?;

@@ -158,7 +158,7 @@ impl Sessions {
             }
             Reply::HandsOver(heirs) => (session.heirs, self.changed) = (heirs, true),
             Reply::Quotas(overdrawn) => session.overdrawn = Some(overdrawn),
-            Reply::Eras(eras) => session.era = eras.newest,
+            Reply::Eras(eras) => (session.era, session.last_snapshot) = (eras.newest, eras.last_snapshot()),
             Reply::Lagging(peer) => {
                 session.lagging = peer;
                 self.note_change(server.set(), now);

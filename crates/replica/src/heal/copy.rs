@@ -466,7 +466,9 @@ impl<'a> Copier<'a> {
             (false, false) => self.healer.wait_until_all_is_synced(&[self.inode]).await?,
             (true, _) => self.healer.pace(self.inode).await?,
         }
-        if has_data && !may_use_reserve && !self.has_room_to_follow(patch.fragment_range.fragments.count()) {
+        let fragments = patch.fragment_range.fragments.count();
+        let fits = self.healer.local().store().has_room_to_store(fragments);
+        if has_data && !(fits && (may_use_reserve || self.has_room_to_follow(fragments))) {
             return Err(RetryReason::Full);
         }
         self.healer.with_local(|local| {
@@ -475,8 +477,7 @@ impl<'a> Copier<'a> {
                 .iter()
                 .map(|(key, value)| key.0.len() + value.as_ref().map_or(0, |value| value.len()))
                 .sum();
-            local.stats().repaired_bytes +=
-                (items + patch.fragment_range.fragments.count() * FRAGMENT) as u64;
+            local.stats().repaired_bytes += (items + fragments * FRAGMENT) as u64;
             local.log(self.inode, WalRecord::Patch(patch))
         })
     }

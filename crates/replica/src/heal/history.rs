@@ -234,23 +234,29 @@ impl Healer {
         }
     }
 
-    async fn drop_dead(&self, inodes: &[InodeId], dead: &Range<Era>) -> Result<()> {
-        self.load_copies(inodes).await;
-        while self.check_room().is_err() {
-            self.with_local(|_| Ok(()))?;
+    /// Goes no faster than checkpoints take the versions, and may use the last of the disk's room.
+    async fn drop_dead(&self, mut inodes: &[InodeId], dead: &Range<Era>) -> Result<()> {
+        while !inodes.is_empty() {
+            self.load_copies(inodes).await;
+            self.with_local(|local| {
+                while let Some((&inode, rest)) = inodes.split_first() {
+                    let mut kept = local.copy(inode)?.history.kept.iter();
+                    if kept.any(|kept| dead.start <= kept.eras.start && kept.eras.end <= dead.end) {
+                        if !local.store().has_room_to_delete_snapshots() {
+                            break;
+                        }
+                        local.expect_room();
+                        if local.store().is_behind() {
+                            break;
+                        }
+                        local.log(inode, WalRecord::Unkeep(dead.clone()))?;
+                    }
+                    inodes = rest;
+                }
+                Ok(())
+            })?;
             self.peers.sleep(SWEEP_PAUSE).await;
         }
-        self.with_local(|local| {
-            for &inode in inodes {
-                let mut kept = local.copy(inode)?.history.kept.iter();
-                if kept.any(|kept| dead.start <= kept.eras.start && kept.eras.end <= dead.end) {
-                    local.expect_room();
-                    local.log(inode, WalRecord::Unkeep(dead.clone()))?;
-                }
-            }
-            Ok(())
-        })?;
-        self.peers.sleep(SWEEP_PAUSE).await;
         Ok(())
     }
 }

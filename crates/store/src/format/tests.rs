@@ -281,6 +281,13 @@ fn list_kept_versions(listing: &mut Listing) {
     row.replica.history.kept.push(Kept { version: version(2), eras: Era(1)..Era(3), layer: 4 });
     row.replica.history.layers_made = 5;
     listing.value::<format::InodeRow>("inode with history", &row);
+    let leftover = crate::leftover::Leftover {
+        holes: [(1..2, None), (3..4, Some(5))].into(),
+        items: Some(Some(6)),
+        dropped: [(7, 8)].into(),
+    };
+    listing.value::<format::LeftoverRow>("leftover", &leftover.to_row(INODE));
+    listing.bytes("key", &row::of(Kind::Leftover, INODE));
     let item = row::kept_item(INODE, 1, &Key("key".into()));
     for key in [item, row::kept_span(INODE, 1, 4), row::kept_version(Era(2), INODE), row::eras()] {
         listing.bytes("key", &key);

@@ -78,6 +78,55 @@ fn kept_versions_never_change_and_give_all_their_room_back() {
     }
 }
 
+/// One version is dropped for nothing, and one into an heir that has every other row.
+#[test]
+fn no_deletion_under_a_snapshot_and_no_dropped_version_makes_a_large_commit() {
+    const ROWS: u64 = 3000;
+    let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+    let options = Options { deleted_rows: 100, scrub_bytes_per_second: 0, ..Options::default() };
+    let mut store = open_with(disk.clone(), options);
+    let item = |number: u64| (Key::new(1, &number.to_be_bytes()), Some("name".into()));
+    let change = |seq: u64, step: usize, life| {
+        let mut metadata = Metadata { life, length: 2 * ROWS * STRIPE as u64, ..alive() };
+        metadata.tag.era = Era(seq as u32 - 1);
+        let numbers = (0..ROWS).step_by(step).filter(|_| life == Life::Alive);
+        let runs = numbers.clone().map(|number| (2 * number, fragments(0..1, seq))).collect();
+        WalRecord::Learn(entry(
+            seq,
+            Change { metadata, runs, items: numbers.map(item).collect(), ..Change::default() },
+        ))
+    };
+    for record in [change(1, 1, Life::Alive), change(2, 2, Life::Alive)] {
+        sync(&mut store, FILE, record);
+        rest(&mut store, &mut now);
+    }
+    let first = |store: &mut Store| {
+        let read = store.fragments(FILE, At::Frozen(version(1)), 0..u64::MAX).unwrap();
+        read.map(|read| joined(&read.load().unwrap()))
+    };
+    let before = first(&mut store);
+    disk.take_largest_commit();
+    for record in [change(3, 1, Life::Gone), WalRecord::Unkeep(Era(1)..Era(2))] {
+        sync(&mut store, FILE, record);
+        // The power fails after every few jobs.
+        for _ in 0..20 {
+            now = now + options.age;
+            store.tick(now);
+            (0..5).for_each(|_| {
+                store.poll_job().into_iter().for_each(|job| store.handle_done(job.run()).unwrap())
+            });
+            assert!(first(&mut store) == before);
+            store = open_with(disk.clone(), options);
+        }
+        rest(&mut store, &mut now);
+    }
+    sync(&mut store, FILE, WalRecord::Unkeep(Era(0)..Era(2)));
+    rest(&mut store, &mut now);
+    assert_eq!(disk.used_bytes(is_extent_store), 0);
+    let largest = disk.take_largest_commit();
+    assert!(largest < 400, "one commit has had {largest} rows");
+}
+
 /// The WAL has a large write without its fragments, so replay must not take its stripes for those that were only stored afresh.
 #[test]
 fn a_kept_version_outlasts_a_repair_and_then_a_large_write_and_a_power_cut() {

@@ -12,6 +12,7 @@ mod disputes;
 mod errands;
 mod everyday;
 mod failover;
+mod full_sets;
 mod hand_overs;
 mod hard_waits;
 mod holes;

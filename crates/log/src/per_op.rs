@@ -12,7 +12,7 @@ use sixfold_protocol::{InodeId, Instant, SET_SIZE, TermId, WRITE_QUORUM};
 use crate::call::Call;
 use crate::context::Context;
 use crate::inode::Inode;
-use crate::{Answer, Data, StateMachine};
+use crate::{Answer, Data, Growth, StateMachine};
 
 /// The result is committed already, so a slow unlock is not worth a long wait.
 const PER_OP_UNLOCK_MAX: Duration = Duration::from_millis(300);
@@ -89,8 +89,10 @@ impl<S: StateMachine> PerOp<S> {
     fn step(&self, cx: &mut Context, id: InodeId, inode: &mut Inode<S>) -> Option<Step> {
         Some(match self.next {
             // An entry would move a deletion to a later era, and the snapshots in between would miss the inode.
+            // On a full set it could make the stores keep a version for a write that is then refused.
             Step::Mark
                 if !inode.is_deleted()
+                    && !cx.sessions.is_full(id.set(), Growth::Slight)
                     && inode.next_write().is_some_and(|write| !write.is_step)
                     && inode.append_empty(cx) =>
             {

@@ -43,6 +43,8 @@ pub struct InodeState {
     pub extender: Option<Extender>,
     /// Who has last changed the contents, if the file [`writes_behind`](Attrs::writes_behind).
     pub scribe: Scribe,
+    /// What the file may write again although its project is over its quota.
+    pub refill: Option<Box<Refill>>,
     /// Only a set's counter of inode numbers has this.
     pub numbering: Option<Box<Numbering>>,
     /// Sums up the items that list the inode's names.
@@ -178,6 +180,16 @@ impl InodeState {
 pub struct Extender {
     /// The client.
     pub client: ClientId,
+}
+
+/// Data that a file has given up while its project was over its quota. Until the project is below that, nobody else can have
+/// taken the room, so the file may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Refill {
+    /// How many stripes the file had.
+    pub stripes: u64,
+    /// When it gave them up.
+    pub since: WallTime,
 }
 
 /// An inode passes through these once, in order.

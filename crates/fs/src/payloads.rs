@@ -27,6 +27,7 @@ impl Payloads for InodeState {
             permissions_changed_after: _,
             page_holder: _,
             extender: _,
+            refill: _,
             scribe: _,
             lulls: _,
             decoded_locks: _,

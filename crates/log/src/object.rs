@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_protocol::admission::Dependencies;
@@ -197,6 +198,14 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// Whether a project may get no more data.
     pub fn is_overdrawn(&self, project: ProjectId) -> bool {
         self.sessions.is_overdrawn(self.id.set(), project, Measure::Bytes)
+    }
+
+    /// Whether it has been so ever `since` some time, as far as this leader has heard.
+    pub fn has_been_overdrawn(&self, project: ProjectId, since: WallTime) -> bool {
+        let ago = Duration::from_nanos(
+            u64::try_from(self.wall.0.saturating_sub(since.0).max(0)).unwrap_or(u64::MAX),
+        );
+        self.sessions.has_been_overdrawn(self.id.set(), project, ago, self.now)
     }
 
     /// Whether the object has no log at all: it is about to be created, or was deleted long ago.

@@ -141,6 +141,8 @@ pub(crate) struct Session {
     rejected: Option<String>,
     space: Option<Space>,
     overdrawn: Option<Box<sixfold_protocol::project::Overdrawn>>,
+    /// When it began to say that a project may get no more data, unless it did so from the first.
+    overdrawn_since: std::collections::BTreeMap<sixfold_protocol::id::ProjectId, Instant>,
 }
 
 impl Session {

@@ -109,6 +109,7 @@ pub(crate) struct Checkpoint {
     leftovers: Leftovers,
     /// How many rows of those it may work off.
     budget: usize,
+    other_rows: Batch,
     /// The reads that need the index as it is before this checkpoint.
     lookups: Lookups,
     /// The addresses that are reserved for the memtable's fragments.
@@ -158,6 +159,7 @@ impl Checkpoint {
             moved: None,
             leftovers: Leftovers::new(),
             budget: 0,
+            other_rows: Batch::new(),
             outcome: None,
         }
     }
@@ -168,6 +170,10 @@ impl Checkpoint {
 
     pub(crate) fn with_moved(self, moved: Option<Vec<Moved>>) -> Self {
         Self { moved, ..self }
+    }
+
+    pub(crate) fn with_rows(self, other_rows: Batch) -> Self {
+        Self { other_rows, ..self }
     }
 
     /// Each leftover costs at least a row, so the budget reaches no more than so many of `all`.
@@ -206,7 +212,7 @@ impl Checkpoint {
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
         let mut writes = Writes {
             storage,
-            batch: Batch::new(),
+            batch: self.other_rows.clone(),
             pack: Pack::at(self.room.start),
             dead: self.memtable.dead().clone(),
             segments: SegmentChanges::default(),

@@ -1,5 +1,6 @@
 //! What a store needs from a disk: a few flat files, and one ordered index.
 
+mod ballast;
 mod bay;
 mod conversion;
 mod edit_log;

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
@@ -17,7 +18,7 @@ use sixfold_protocol::level::Level;
 use sixfold_protocol::query::bucket_of;
 
 use crate::checkpoint::Mark;
-use crate::disk::{Disk, FileName};
+use crate::disk::{BLOCK, Disk, FileName};
 use crate::error::{Result, StoreError};
 use crate::extent_store::ExtentStore;
 use crate::format::{self, MIGRATIONS, row};
@@ -27,7 +28,7 @@ use crate::migrate::unsealed_wal;
 use crate::record::LoggedRecord;
 use crate::replicas::Replicas;
 use crate::rescue::rescue;
-use crate::span::{SEGMENT, Span};
+use crate::span::{SEGMENT, Span, not_empty};
 use crate::storage::Storage;
 use crate::superblock::SuperblockFile;
 use crate::wal::Wal;
@@ -57,6 +58,8 @@ pub(crate) struct Recovered {
     pub extent_store: ExtentStore,
     /// The mark of the last checkpoint, with the level of the WAL's records.
     pub mark: Mark,
+    /// The blocks beyond that checkpoint's to which no record refers.
+    pub unused: Vec<Range<u64>>,
 }
 
 /// Recovers a store and hands it to `resume`. If either finds the index damaged, starts again with what is left.
@@ -172,6 +175,7 @@ impl Recovered {
             storage,
             superblock,
             mark,
+            unused: Vec::new(),
         };
         recovered.repeat_carried_deletions()?;
         recovered.replay(&replay.records, &files, options)?;
@@ -225,7 +229,10 @@ impl Recovered {
         let end = files_end.max(placed.last().map_or(0, |last| last.end.next_multiple_of(SEGMENT)));
         self.extent_store = ExtentStore::new(end);
         // The gaps may hold fragments of records that never reached the WAL, or of a checkpoint that did not finish.
-        self.memtables.dead().extend(placed.gaps(&(self.mark.extent_store_end..end)));
+        for gap in placed.gaps(&(self.mark.extent_store_end..end)) {
+            self.unused.extend(not_empty(Some(gap.start.next_multiple_of(BLOCK)..gap.end / BLOCK * BLOCK)));
+            self.memtables.dead().insert(gap);
+        }
         Ok(())
     }
 

@@ -25,7 +25,7 @@ use crate::disk::{Disk, FileName, OtherStores};
 use crate::drives::mover::Pressure;
 use crate::drives::owed::{self, Runs as OwedRuns};
 use crate::drives::{Drives, Flash, Standing};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::extent_store::ExtentStore;
 use crate::format::row;
 use crate::job::{Done, Job, StoreWork};
@@ -38,6 +38,7 @@ use crate::reclaim::Reclaimer;
 use crate::record::LoggedRecord;
 use crate::recover::{Recovered, recover};
 use crate::replicas::{InventoryRows, Replicas};
+use crate::run_ends::RunEnds;
 use crate::schedule::{CheckpointTimer, JobQueue};
 use crate::scrub::{Repacker, Scrubber};
 use crate::segments::SegmentChecker;
@@ -50,7 +51,7 @@ use crate::wal::Wal;
 use crate::wal_batch::WalFiles;
 use crate::{
     Aside, Counts, Format, Identity, Options, Patch, Position, Read, Replica, TombstoneBatch, WalRecord,
-    read, run_ends, segments,
+    read, segments,
 };
 
 /// A page of extents takes at most this many spans from each memtable, and from the index.
@@ -94,6 +95,7 @@ pub struct Store {
     /// How many jobs that may write are out.
     writing_jobs: usize,
     kept_copies: KeptCopies,
+    run_ends: RunEnds,
     drives: Drives,
     standing: Standing,
     /// The bytes of all segments that the index refers to.
@@ -145,14 +147,16 @@ impl Store {
         })
     }
 
-    /// Checkpoints what was replayed, so that the WAL can start afresh.
+    /// Checkpoints what was replayed, so that the WAL can start afresh. On a full disk that waits, and the store is only read
+    /// meanwhile.
     fn resume(recovered: Recovered, identity: Identity, options: Options) -> Result<Self> {
-        let Recovered { storage, superblock, replicas, memtables, ledger, wal, extent_store, mark } =
+        let Recovered { storage, superblock, replicas, memtables, ledger, wal, extent_store, mark, unused } =
             recovered;
         let space = storage.disk().space()?;
         let mut store = Self {
             capacity: Capacity::new(space, options.reserve_bytes),
             kept_copies: KeptCopies::new(storage.disk().other_stores()?),
+            run_ends: RunEnds::find(&storage, superblock.synced(), identity.server.slot(), wal.next_batch())?,
             drives: Drives::open(storage.clone(), identity, options, mark.next_drive_segment)?,
             standing: Standing::Unproven,
             indexed_bytes: segments::live_bytes(&storage)?,
@@ -181,12 +185,22 @@ impl Store {
             stats: Stats::default(),
         };
         store.reclaim(mark.freed, Vec::new(), mark.extent_store_end);
-        let mut checkpoint = store.freeze();
+        let mut checkpoint = Box::new(store.freeze().with_rows(store.run_ends.rows()));
         store.superblock.allow_now(store.checkpoint, &store.storage)?;
-        checkpoint.run(&store.storage)?;
-        store.finish_checkpoint(Box::new(checkpoint));
+        let was_whole = store.superblock().loss.is_none();
+        match checkpoint.run(&store.storage) {
+            Ok(()) => store.finish_checkpoint(checkpoint),
+            Err(error) if error.is_full() && store.superblock.notes().is_some() && !options.is_backup => {
+                // A checkpoint that the last run did not finish may have taken the room.
+                store.reclaim(if was_whole { unused } else { Vec::new() }, Vec::new(), mark.extent_store_end);
+                store.stall(StoreWork::Checkpoint(checkpoint), &error);
+            }
+            Err(error) => return Err(error),
+        }
         store.segment_checker = segments::check(&store.storage, &mut store.superblock)?;
-        run_ends::note_end(&store.storage, store.superblock(), identity.server.slot(), store.next_batch())?;
+        if store.superblock().loss.is_some() {
+            store.run_ends.withdraw(&store.storage)?;
+        }
         store.begin_run()?;
         for (inode, stripes) in store.damaged.iter().filter(|(_, stripes)| !stripes.is_empty()) {
             store.storage.report_bad_fragments(*inode, stripes.clone());
@@ -209,8 +223,10 @@ impl Store {
 
     fn notes(&self) -> Notes {
         let is_listed = self.damaged.len() <= Notes::DAMAGED_MAX;
+        // Until its first checkpoint, the next start would replay the WAL as this one has.
+        let before = self.superblock.notes().filter(|_| self.wal.is_closed());
         Notes {
-            wal_synced_below: self.wal.synced_below(),
+            wal_synced_below: before.map_or(self.wal.synced_below(), |notes| notes.wal_synced_below),
             is_unverified: self.is_unverified() || !is_listed,
             damaged: if is_listed { self.damaged.clone() } else { Vec::new() },
             last_checkpoint: Some(self.checkpoint),
@@ -278,7 +294,8 @@ impl Store {
     /// The least that [`next_batch`](Self::next_batch) can be when the store is next opened, unless it has lost a batch that
     /// is synced by now.
     pub fn synced_batches(&self) -> u64 {
-        self.wal.synced_below().saturating_add(crate::wal_batch::SKIPPED_AT_START)
+        let skipped = if self.wal.is_closed() { 0 } else { crate::wal_batch::SKIPPED_AT_START };
+        self.wal.synced_below().saturating_add(skipped)
     }
 
     /// An inode of which more has been synced since it was last returned.
@@ -314,7 +331,7 @@ impl Store {
 
     /// Where an earlier run of the server ended, if this store goes on from there.
     pub fn end_of_run(&self, boot: BootId) -> Result<Option<Synced>> {
-        run_ends::end_of(&self.storage, self.superblock(), boot)
+        self.run_ends.of(&self.storage, self.superblock(), boot)
     }
 
     /// Whether this server's copy of an inode is [forgotten](WalRecord::Forget).
@@ -766,16 +783,18 @@ impl Store {
         self.writing_jobs -= usize::from(!work.is_read());
         match result {
             Ok(()) => self.finish(work)?,
-            Err(error) if error.is_full() => {
-                tracing::warn!(%error, "the disk is full; a write waits for room");
-                self.capacity = self.capacity.less(u64::MAX);
-                self.jobs.stall(work);
-            }
+            Err(error) if error.is_full() => self.stall(work, &error),
             Err(error) => {
                 unless_planted!(return Err(error), "count-a-failed-sync-as-done", self.finish(work)?)
             }
         }
         Ok(())
+    }
+
+    fn stall(&mut self, work: StoreWork, error: &StoreError) {
+        tracing::warn!(%error, "the disk is full; a write waits for room");
+        self.capacity = self.capacity.less(u64::MAX);
+        self.jobs.stall(work);
     }
 
     fn finish(&mut self, work: StoreWork) -> Result<()> {
@@ -898,6 +917,7 @@ impl Store {
         self.memtables.forget_frozen(outcome.leftovers);
         self.jobs.push(StoreWork::Compact(Some(checkpoint)));
         self.checkpoint_room = None;
+        self.wal.open();
         self.replicas.finish_checkpoint();
         self.scrubber.handle_checkpoint();
         self.repacker.handle_checkpoint(outcome.stranded_bytes);
@@ -964,6 +984,9 @@ impl Store {
 
     /// The same if so many more bytes go to the WAL.
     fn unclaimed_after(&self, wal_bytes: u64) -> Capacity {
+        if self.wal.is_closed() {
+            return self.capacity.less(u64::MAX);
+        }
         let claimed_bytes = self.memtables.claimed_bytes() + self.extent_store.unwritten_bytes();
         self.capacity.less(claimed_bytes + self.wal.claimed_bytes(wal_bytes, &self.options))
     }

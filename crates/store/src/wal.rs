@@ -40,6 +40,8 @@ pub(crate) struct Wal {
     serial: u64,
     /// Whether records that nobody waits for get a batch of their own.
     draining: bool,
+    /// Both files may have records that the index lacks, so nothing is written.
+    is_closed: bool,
     gathering: Group,
     /// The emptied buffers of the last batch, in which the batch after the gathering one will gather.
     spare: Group,
@@ -80,6 +82,7 @@ impl Wal {
             firsts,
             serial: 0,
             draining: false,
+            is_closed: true,
             gathering: Group::default(),
             spare: Group::default(),
             writing: None,
@@ -87,6 +90,15 @@ impl Wal {
             unsynced: BTreeMap::new(),
             newly_synced: BTreeSet::new(),
         }
+    }
+
+    /// Takes note that the index has all that was replayed.
+    pub(crate) fn open(&mut self) {
+        self.is_closed = false;
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.is_closed
     }
 
     /// Returns the record's size.
@@ -178,14 +190,14 @@ impl Wal {
 
     pub(crate) fn drain(&mut self) -> bool {
         self.draining = true;
-        self.writing.is_none() && self.gathering.records.is_empty()
+        self.is_closed || self.writing.is_none() && self.gathering.records.is_empty()
     }
 
     /// If it `is_last` before a pause, the batch need have no record that anybody waits for.
     pub(crate) fn poll_batch(&mut self, is_last: bool, options: &Options) -> Option<WalBatch> {
         let is_due = !self.gathering.waiters.is_empty()
             || (self.draining || is_last) && !self.gathering.records.is_empty();
-        if self.writing.is_some() || !is_due {
+        if self.is_closed || self.writing.is_some() || !is_due {
             return None;
         }
         self.growing_bytes = self.next_growth_bytes(0, options);

@@ -90,6 +90,7 @@ fn states() -> Vec<u8> {
     let state = |life| InodeState {
         page_holder: None,
         extender: None,
+        refill: None,
         scribe: Default::default(),
         lulls: None,
         life,
@@ -253,6 +254,13 @@ fn no_encoding_of_a_page_lease_or_a_lapsed_lock_changes_without_a_new_level() {
     let answer = encode_answer(&Err(Error::Conflict(Conflict::PageLease))).to_vec();
     let digest = xxh3_64(&[wire::encode(&state), wire::encode(&record), answer].concat());
     assert_eq!(format!("{digest:016x}"), "522c672c35680e19", "add a level before changing this digest");
+}
+
+#[test]
+fn the_encoding_of_a_refill_does_not_change_without_a_new_level() {
+    let refill = Some(Box::new(crate::inode::Refill { stripes: 1, since: WallTime(2) }));
+    let digest = xxh3_64(&wire::encode(&InodeState { refill, ..InodeState::default() }));
+    assert_eq!(format!("{digest:016x}"), "", "add a level before changing this digest");
 }
 
 #[test]

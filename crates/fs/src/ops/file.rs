@@ -238,7 +238,7 @@ impl Write {
                 (inode.need(ragged_ends(start..end)), inode.count_allocated(touched.clone()));
             let stripes = attrs.stripes.saturating_add(touched.end - touched.start - ends.and(rewritten)?);
             if stripes > attrs.stripes && !matches!(room, Growth::Slight) {
-                inode.check_quota()?;
+                inode.check_quota(stripes)?;
             }
             inode.overwrite(start, self.data.clone());
             store_contents(inode, Attrs { stripes, mode, ..attrs }, attrs.size.max(end));
@@ -332,7 +332,7 @@ impl SetAttrs {
         if let Some(size) = self.size {
             // Stores through a mapping cannot be refused, so a file gets no room for them.
             if size > inode.file()?.size {
-                inode.check_quota()?;
+                inode.check_quota(stripes_of(0..checked_size(size)?).end)?;
             }
             attrs = zero(inode, checked_size(size)?..u64::MAX, attrs)?;
             attrs = store_contents(inode, attrs, size);
@@ -431,7 +431,7 @@ impl Operation for Allocate {
         let mut attrs = Attrs { mode: inode.permission()?.mode_after_write()?, ..attrs };
         let end = checked_size(self.bytes.end)?;
         if !self.zero || !self.keep_size && end > attrs.size {
-            inode.check_quota()?;
+            inode.check_quota(stripes_of(0..end).end)?;
         }
         if self.zero {
             attrs = zero(inode, self.bytes.clone(), attrs)?;
@@ -494,6 +494,9 @@ fn store_contents(inode: &mut View, attrs: Attrs, size: u64) -> Attrs {
     let (stripes, mtime) = (attrs.stripes.min(stripes_of(0..size).end), inode.wall());
     let revision = attrs.revision.wrapping_add(attrs.may_be_running().into());
     let client = inode.caller();
+    if let Some(before) = inode.state().attrs().filter(|before| before.stripes != stripes) {
+        inode.note_stripes(&before, stripes);
+    }
     if attrs.writes_behind {
         inode.state_mut().scribe.note(client);
     }

@@ -9,11 +9,11 @@ use sixfold_protocol::id::ProjectId;
 use sixfold_protocol::project::PROJECTS_MAX;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::validate::{Checked, Sender};
-use sixfold_protocol::{InodeId, wire};
+use sixfold_protocol::{InodeId, STRIPE, wire};
 
 use super::{Op, Operation, Step, View};
 use crate::Error;
-use crate::inode::{Attrs, InodeState, Life};
+use crate::inode::{Attrs, InodeState, Life, Refill};
 use crate::item::Family;
 
 /// A limit that nothing reaches.
@@ -219,10 +219,57 @@ impl Operation for Label {
     }
 }
 
+/// Gives how many bytes of a file's holes its mappings may fill before their mount saves the stores, and asks again. That is
+/// [`UNLIMITED`] outside any project.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct RoomForHoles;
+
+impl RoomForHoles {
+    /// A mapping's slack, within a quota.
+    pub const SLACK: u64 = 16 << 20;
+    /// Over the quota, a mount can tell only by serving some pages that they are for stores.
+    pub const TRIAL: u64 = 1 << 20;
+}
+
+impl Operation for RoomForHoles {
+    type Output = u64;
+    const PROPERTIES: Properties = Properties::READ;
+    no_limits!();
+
+    fn apply(&self, inode: &mut View) -> Step<u64> {
+        let Attrs { project, stripes, mtime, .. } = inode.file()?;
+        let refill = inode.refill(project).map_or(0, |refill| refill.stripes.saturating_sub(stripes));
+        Ok(match project {
+            ProjectId(0) => UNLIMITED,
+            _ if !inode.is_overdrawn(project) => Self::SLACK,
+            _ if refill > 0 => refill.saturating_mul(STRIPE as u64).clamp(Self::TRIAL, Self::SLACK),
+            _ if inode.has_been_overdrawn(project, mtime) => 0,
+            _ => Self::TRIAL,
+        })
+    }
+}
+
 impl View<'_, '_> {
-    /// Fails if the inode's project may get no more data.
-    pub(super) fn check_quota(&self) -> Step<()> {
-        if self.is_overdrawn(self.attrs()?.project) { Err(Error::QuotaExceeded.into()) } else { Ok(()) }
+    /// Fails if the inode's project may get no more data, and the file would have more `stripes` than it may fill again.
+    pub(super) fn check_quota(&self, stripes: u64) -> Step<()> {
+        let project = self.attrs()?.project;
+        if self.is_overdrawn(project) && self.refill(project).is_none_or(|refill| stripes > refill.stripes) {
+            return Err(Error::QuotaExceeded.into());
+        }
+        Ok(())
+    }
+
+    /// Notes that a file goes from `attrs` to so many `stripes`. A program that saves a file first empties it.
+    pub(super) fn note_stripes(&mut self, attrs: &Attrs, stripes: u64) {
+        let fresh = (stripes < attrs.stripes && self.is_overdrawn(attrs.project))
+            .then(|| Refill { stripes: attrs.stripes, since: self.wall() });
+        let refills = fresh.into_iter().chain(self.refill(attrs.project));
+        let most = refills.filter(|refill| stripes < refill.stripes).max_by_key(|refill| refill.stripes);
+        self.state_mut().refill = most.map(Box::new);
+    }
+
+    fn refill(&self, project: ProjectId) -> Option<Refill> {
+        self.state().refill.as_deref().copied().filter(|it| self.has_been_overdrawn(project, it.since))
     }
 }
 

@@ -15,7 +15,6 @@ use sixfold_protocol::timing::OUTAGE_GRACE;
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
 use super::lease::{Holder, LeaseUse};
-use super::room::blank_bytes;
 use super::{Pages, State};
 use crate::failure::Result;
 use crate::kernel::page_bytes;
@@ -334,7 +333,7 @@ impl Mount {
             state.served.insert(asked.clone());
             state.served_at = now;
             if state.mappers > 0 {
-                state.room.blank_bytes += blank_bytes(data);
+                state.room.note_served(data);
             }
             shared.and_then(|shared| state.shared.replace(shared))
         }));

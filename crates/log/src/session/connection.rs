@@ -157,7 +157,7 @@ impl Sessions {
                 self.note_change(server.set(), now);
             }
             Reply::HandsOver(heirs) => (session.heirs, self.changed) = (heirs, true),
-            Reply::Quotas(overdrawn) => session.overdrawn = Some(overdrawn),
+            Reply::Quotas(overdrawn) => session.note_overdrawn(overdrawn, now),
             Reply::Eras(eras) => (session.era, session.last_snapshot) = (eras.newest, eras.last_snapshot()),
             Reply::Lagging(peer) => {
                 session.lagging = peer;

@@ -6,6 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::fs::{FallocateFlags, fallocate};
 use sixfold_disk::{LoopDisk, MemoryDisk};
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
 use sixfold_protocol::generation::Loss;
@@ -425,6 +426,40 @@ fn a_disk_with_no_free_inodes_has_no_room_for_data_and_still_takes_deletions() {
     assert!(store.space().free_bytes == 0 && store.has_room());
     sync(&mut store, FILE, delete(1));
     assert!(store.position(FILE).is_none());
+}
+
+/// The WAL has more than the disk has room for, and each start finds the disk filled again.
+#[test]
+fn a_store_opens_on_a_disk_with_no_byte_free_and_checkpoints_once_there_is_room() {
+    for disk in [LoopDisk::ext4(&["-m", "0"]), LoopDisk::xfs()].into_iter().flatten() {
+        let open = || open_with(FolderDisk::open(disk.top().join("data")).unwrap(), Options::default());
+        let (mut store, mut now) = (open(), Instant(0));
+        (1..=400)
+            .for_each(|seq| store.log(FILE, WalRecord::Learn(write(seq, seq * 16..seq * 16 + 16))).unwrap());
+        run_jobs(&mut store);
+        let (others, expected) = (disk.top().join("others"), joined(&read(&mut store, FILE, 0..7000)));
+        let other = fs::File::create(&others).unwrap();
+        for _ in 0..3 {
+            let synced_batches = store.synced_batches();
+            drop(store);
+            for bytes in [1 << 20, 4096] {
+                let grow =
+                    || fallocate(&other, FallocateFlags::empty(), other.metadata().unwrap().len(), bytes);
+                while grow().is_ok() {}
+            }
+            store = open();
+            rest(&mut store, &mut now);
+            assert!(store.superblock().loss.is_none() && store.next_batch() >= synced_batches);
+            assert!(store.space().exhausted && joined(&read(&mut store, FILE, 0..7000)) == expected);
+        }
+        other.set_len(0).and_then(|()| other.sync_all()).unwrap();
+        rest(&mut store, &mut now);
+        sync(&mut store, OTHER, WalRecord::Learn(write(1, 0..1)));
+        drop(store);
+        let mut store = open();
+        assert!(committed(&mut store, OTHER) == version(1) && store.superblock().loss.is_none());
+        assert!(joined(&read(&mut store, FILE, 0..7000)) == expected);
+    }
 }
 
 #[test]

@@ -171,6 +171,32 @@ fn changes_under_snapshots_stop_above_the_floor_and_the_set_can_then_be_emptied(
     });
 }
 
+/// The power fails before the last write is in any index, and again in each run that has no room for a checkpoint.
+#[test]
+fn a_set_starts_and_is_read_with_no_byte_free_and_goes_on_once_there_is_room() {
+    on_cases(3, |case| {
+        let mut set = FullSet::new(case);
+        set.unlink("large".into()).unwrap();
+        set.farm.pass(20 * SECOND);
+        let file = set.files[0];
+        set.farm.call(set.mount, async move |client| client.write(file, 0, "last".into()).await);
+        set.farm.pass(SECOND / 5);
+        for _ in 0..=case {
+            (0..SET_SIZE).for_each(|server| set.farm.world.drive(server).disk.take_all_but(0));
+            set.restart();
+            let reader = set.farm.mount();
+            assert_eq!(set.farm.call(reader, async move |client| client.read(file, 0, 4).await).0, "last");
+            assert_eq!(set.unlink(name(1)), Err(FULL));
+        }
+        set.assert_first_snapshot_is_whole();
+        set.leave(RESERVE / 2);
+        assert_eq!(set.unlink(name(1)), Ok(()));
+        set.restart();
+        assert!((0..SET_SIZE).all(|server| set.farm.world.server(server).health().is_in_sync()));
+        Ok(())
+    });
+}
+
 #[test]
 fn a_file_can_be_deleted_below_the_floor() {
     on_cases(3, |case| {

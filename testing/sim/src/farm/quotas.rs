@@ -68,6 +68,43 @@ impl Farm {
 }
 
 #[test]
+fn a_file_can_be_saved_again_at_the_quota_unless_another_has_had_its_room_meanwhile() {
+    on_cases(6, |seed| {
+        let mut farm = Farm::of_sets(seed, 2);
+        let locking = [Locking::Home, Locking::Eager, Locking::PerOp][seed as usize % 3];
+        let (mount, other) = (farm.world.add_node(None, locking), farm.mount());
+        let show = farm.add(mount, ROOT, "show", Kind::Directory).unwrap();
+        farm.limit(mount, show, Some(20 * PIECE), None);
+        let [manifest, render, next] =
+            ["manifest", "render", "next"].map(|it| farm.add(mount, show, it, Kind::File).unwrap());
+        let empty = |file| {
+            let cut = sixfold_fs::ops::SetAttrs { size: Some(0), ..Default::default() };
+            async move |client: Client| client.set_attrs(file, cut).await
+        };
+        let overdraw = |farm: &mut Farm, file| {
+            let refusal = (0..5000).find_map(|piece| farm.put(mount, file, piece).err());
+            assert_eq!(refusal, Some(Error::QuotaExceeded));
+            farm.pass(2 * SECOND);
+        };
+        farm.put(mount, manifest, 0).unwrap();
+        overdraw(&mut farm, render);
+        for writer in [mount, other] {
+            farm.call(mount, empty(manifest));
+            farm.pass(2 * SECOND);
+            assert_eq!(
+                [0, 1].map(|piece| farm.put(writer, manifest, piece)),
+                [Ok(()), Err(Error::QuotaExceeded)]
+            );
+        }
+        farm.call(mount, empty(render));
+        farm.pass(2 * SECOND);
+        overdraw(&mut farm, next);
+        assert_eq!(farm.put(mount, render, 0), Err(Error::QuotaExceeded));
+        Ok(())
+    });
+}
+
+#[test]
 fn writers_stop_within_the_slack_also_when_the_warden_has_died_and_a_removal_makes_room_at_once() {
     on_cases(6, |seed| {
         let mut farm = Farm::of_sets(seed, 2);

@@ -1,14 +1,14 @@
 //! Full disks refuse new data, lose none of the old, and still let files be deleted.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::process::Command;
 
 use memmap2::MmapMut;
 
 use crate::posix::edits::store;
 use crate::posix::programs::Sqlite;
-use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, noise};
+use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
 
 const PIECE: usize = 1 << 19;
 const PIECES_PER_FILE: u64 = 16;
@@ -120,7 +120,8 @@ fn assert_stores_end_with_the_room(cluster: &Cluster, mut pages: MmapMut) {
     let stored = pages.chunks_mut(4096).position(|page| store(&mut page[0]).is_err());
     let stored = stored.expect("no store was refused");
     drop(pages);
-    let saved = fs::read(cluster.path(1, "mapped")).unwrap();
+    let (file, mut saved) = (File::open(cluster.path(1, "mapped")).unwrap(), Vec::new());
+    file.take((stored as u64 + 1) * 4096).read_to_end(&mut saved).unwrap();
     assert_eq!(saved.chunks(4096).position(|page| page[0] == 0), Some(stored), "a store is lost");
 }
 
@@ -136,6 +137,20 @@ fn a_full_set_refuses_a_store_that_it_could_not_save() {
 fn so_does_one_that_the_stores_have_filled() {
     let cluster = cluster_on_small_disks();
     assert_stores_end_with_the_room(&cluster, map_hole(&cluster, "mapped", 300 << 20));
+}
+
+/// Another mount has not seen the stores.
+#[test]
+fn a_quota_refuses_stores_into_holes_and_lets_loads_go_on() {
+    let cluster = Cluster::up("--sets 1 --mounts 2");
+    sixfold("quota --bytes 8MiB {}", &[&cluster.path(0, "")]).succeeded();
+    let only_loaded = map_hole(&cluster, "loaded", 4 << 20);
+    assert_stores_end_with_the_room(&cluster, map_hole(&cluster, "mapped", 1 << 30));
+    let file = File::options().read(true).write(true).open(cluster.path(1, "mapped")).unwrap();
+    // SAFETY: as in `map_hole`.
+    let mut again = unsafe { MmapMut::map_mut(&file) }.unwrap();
+    assert!(again.last_mut().map(store).unwrap().is_err() && store(&mut again[0]).is_ok());
+    assert!(only_loaded.iter().all(|byte| *byte == 0));
 }
 
 /// Each of SQLite's readers stores into the index of its log.

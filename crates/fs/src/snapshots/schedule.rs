@@ -8,7 +8,7 @@ use std::time::Duration;
 use sixfold_protocol::id::Era;
 use sixfold_protocol::{Instant, SetId, WallTime};
 
-use super::{Catalog, Snapshot, catalog, expire, room, take};
+use super::{Catalog, Snapshot, catalog, expire, room, take, warrant};
 use crate::{Client, Result};
 
 /// The time between two snapshots, unless an administrator has chosen another.
@@ -48,7 +48,10 @@ impl Scheduler {
             take(client, &scheduled_name(client.wall()), true).await?;
             let surplus = catalog(client).await?.surplus();
             if !surplus.is_empty() {
-                expire(client, surplus, None).await?;
+                match warrant(client).await {
+                    Ok(warrant) => _ = expire(client, surplus, None, warrant).await?,
+                    Err(doubt) => tracing::warn!("no snapshot is thinned out, because {doubt}"),
+                }
             }
         }
         Ok(())

@@ -199,7 +199,8 @@ fn the_servers_finish_a_salvage_that_fills_a_rejected_disk_and_heal_once_its_kep
     farm.await_health().unwrap();
     (4..6).for_each(|server| farm.world.stop(server, Stop::Crash));
     for piece in 0..24 {
-        let read = async move |client: Client| client.read(file, (piece * PIECE) as u64, PIECE).await;
+        let read =
+            async move |client: sixfold_fs::Client| client.read(file, (piece * PIECE) as u64, PIECE).await;
         assert!(farm.make(read) == vec![1; PIECE], "piece {piece}");
     }
 }

@@ -261,7 +261,7 @@ fn no_encoding_of_a_page_lease_or_a_lapsed_lock_changes_without_a_new_level() {
 fn the_encoding_of_a_refill_does_not_change_without_a_new_level() {
     let refill = Some(Box::new(crate::inode::Refill { stripes: 1, since: WallTime(2) }));
     let digest = xxh3_64(&wire::encode(&InodeState { refill, ..InodeState::default() }));
-    assert_eq!(format!("{digest:016x}"), "", "add a level before changing this digest");
+    assert_eq!(format!("{digest:016x}"), "c605b1eba8998719", "add a level before changing this digest");
 }
 
 #[test]

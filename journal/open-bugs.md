@@ -36,6 +36,7 @@
 - `raise-behind-cut`: A load can get `SIGBUS` just after another machine has shortened and lengthened its file. If a machine with unsaved stores shortens a file and at once lengthens it by `ftruncate`, a fault here in that instant keeps this kernel at the smaller size for a moment. A load can then get `SIGBUS`, and a `copy_file_range` can get `EAGAIN`. What `FIONREAD` shows meanwhile is [a limit](../docs/limits.md#with-no-fault). The same can happen if this mount loses its page lease, or cannot get it, while its kernel takes a smaller size. [The cause](../journal/decisions/cuts-under-the-lease.md#what-is-left).
 - `readers-lock-fails-in-a-split-set`: While servers cannot reach each other, a read-only credential gets no lock, nor past a dead machine's. Only a server can commit such a credential's lock, or let the lock in its way lapse. While no server reaches four peers, its lock calls fail or go on waiting, although its mount reaches all six. [Why](../journal/bugs/file-locks/dead-lock-outlasts-a-split-of-servers.md).
 - `refusals-after-a-gap`: A copy or a lock from the end can be refused if its file grew while the mount was out of touch. If a file grows while this mount is cut off or paused, a `copy_file_range` from its old end gets `EAGAIN`, also on a `hard` mount. A lock from `SEEK_END` that reaches back further than the old size gets `EINVAL`. [The cause](../journal/bugs/mount/gaps-in-the-fence.md).
+- `salvage-fills-a-rejected-disk`: A salvage that fills a rejected disk waits for an operator. If a rejected store has no room for both its kept copy and the files of the other side, the salvage does not end, and its set serves nobody. The forecast does not work out whether the room will do. [Why](../journal/bugs/room/salvage-fills-a-rejected-disk.md).
 - `sendfile-interrupted`: `sendfile` can get `EINTR` while its file is shortened. A `sendfile` that meets another machine's truncation [can be interrupted](../docs/guarantees.md) although no signal came. It has no test yet.
 - `slow-buffer`: A write ends short if its buffer takes over 5 s to fault in. A write of over 256 pages of memory ends short, at a stripe's edge, if a later part of its buffer takes over 5 s to fault in. It gets `EINTR` if that leaves no byte. While 512 such faults are waiting, others' long writes get `EINTR` too, and so do reads on a machine with mappings to store into. [Why](../journal/bugs/mount/plain-calls-taken-for-hidden.md).
 - `snapshot-folder-needs-another-set`: A folder in a snapshot can need another set, if the snapshot met a move between the two. A snapshot keeps a move between sets as it found it, half done. Listing that folder then asks the other set for good, and gives `EIO` while that is down.

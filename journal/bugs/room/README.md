@@ -7,6 +7,7 @@
 - [A burst of writes jammed a set of small disks](jam.md)
 - [`ENOSPC` just before the room came back](late-room.md)
 - [`ENOSPC` on a disk that was not full](reclaiming.md)
+- [A salvage filled a rejected disk, and had no way out](salvage-fills-a-rejected-disk.md)
 
 ## The others
 
@@ -28,7 +29,6 @@
 - [An open backup deleted its scheduled snapshots](open-backup-deletes-its-snapshots.md)
 - [With one server down, the quarantine gives a false `ENOSPC`](quarantine-fills-the-disk.md)
 - [Restoring a removed show deleted the snapshot that it came from](restore-destroys-its-own-snapshot.md)
-- [A salvage filled a rejected disk, and had no way out](salvage-fills-a-rejected-disk.md)
 - [Saving a file at a full quota left it empty](save-at-the-quota.md)
 - [Two cut links stopped the schedule, and nothing said so](schedule-stops-silently.md)
 - [A write got `ENOSPC` just before a scheduled snapshot gave up its room](scheduled-snapshot-gives-enospc.md)

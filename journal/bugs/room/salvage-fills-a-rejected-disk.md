@@ -13,7 +13,3 @@
 **What is left.** The set serves nobody until the operator acts, and the forecast does not work out whether the room will do.
 
 **Since [kept copies](../../decisions/kept-copies.md),** a salvage has no quarantine, and the copy keeps that room. The way out is to move or remove it: `a_salvage_that_fills_a_rejected_disk_ends_once_its_kept_copy_is_removed`.
-
-**Now the salvage ends.** A store without room takes the versions of the missing stripes and no fragments, as one does [that a deletion needs](spent-reserve.md). The set serves again, and the store says that it is full and not in sync.
-It heals once the operator has removed the copy, which no server may do. Until then those files have only the fragments that they had before the salvage.
-The test is `the_servers_finish_a_salvage_that_fills_a_rejected_disk_and_heal_once_its_kept_copy_is_removed`.

@@ -292,7 +292,7 @@ impl<'a> Copier<'a> {
     /// Copies what differs among the first extents from `from` on, and returns where those ended.
     async fn copy_stripes(&mut self, from: u64) -> Result<u64> {
         let (mut differing, end) = self.copy_holes(from).await?;
-        let is_thin = self.is_needed() && !self.has_room_to_follow(STEP as usize);
+        let is_thin = !self.is_salvage && self.is_needed() && !self.has_room_to_follow(STEP as usize);
         if is_thin {
             self.leave_out(&mut differing).await?;
         }
@@ -300,14 +300,14 @@ impl<'a> Copier<'a> {
         for step in steps(&wanted, self.healer) {
             self.follow_writers()?;
             let patch = self.rebuild(step, &wanted).await?;
-            self.apply(patch, is_thin).await?;
+            self.apply(patch, is_thin || self.is_salvage).await?;
         }
         Ok(end)
     }
 
     /// Gives stripes their versions and no fragments, as if those were damaged, so that a full server can vote on the
-    /// deletion of a file that it has no room for, or end a salvage. Five others have synced them, or all that ever will. That
-    /// may not be so of an uncommitted target's own stripes, which stay `differing`.
+    /// deletion of a file that it has no room for. Five others have synced them. That may not be so of an uncommitted
+    /// target's own stripes, which stay `differing`.
     async fn leave_out(&mut self, differing: &mut RangeMap<u64, u64>) -> Result<()> {
         let is_on_five =
             |(_, version): &(_, u64)| self.is_committed || *version != self.target.stripe_version();

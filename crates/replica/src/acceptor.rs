@@ -423,7 +423,8 @@ impl Acceptor {
         epoch: u64,
     ) -> Result<()> {
         let state = cx.replica_state(inode)?;
-        if state.partial {
+        // A promise that is never synced would keep readers from their grants.
+        if state.partial || cx.store.is_read_only() {
             cx.outbox.reply_about(link, inode, InodeReply::CannotPromise(grant));
             return Ok(());
         }

@@ -211,9 +211,9 @@ impl Memtables {
         self.both().map(|memtable| memtable.fragments_in_memory * STRIDE as u64).sum()
     }
 
-    /// About what they will write in all, to the index too.
-    pub(crate) fn claimed_bytes(&self) -> u64 {
-        self.both().map(Memtable::claimed_bytes).sum()
+    /// About what they will write to the index, at most.
+    pub(crate) fn row_bytes(&self) -> u64 {
+        self.both().map(|it| it.charged_bytes.saturating_sub(it.fragments_in_memory * FRAGMENT as u64)).sum()
     }
 
     pub(crate) fn bulk_bytes(&self) -> u64 {
@@ -256,10 +256,6 @@ impl Memtable {
 
     pub(crate) fn has(&self, inode: InodeId) -> bool {
         self.deltas.contains_key(&inode)
-    }
-
-    pub(crate) fn claimed_bytes(&self) -> u64 {
-        self.charged_bytes.max(self.fragments_in_memory * STRIDE as u64)
     }
 }
 

@@ -627,7 +627,7 @@ impl Store {
     /// What a write that begins now may use, which leaves out the reserve.
     pub fn space(&self) -> Space {
         let (total_bytes, free_bytes) = self.flash_space();
-        let (spare_bytes, exhausted) = (self.unclaimed().spare_bytes(), !self.unclaimed().may_delete());
+        let (spare_bytes, exhausted) = (self.unclaimed().spare_bytes(), !self.after_rows().may_delete());
         let reclaiming = free_bytes == 0 && self.is_reclaiming();
         let (on_drives, free_on_drives) = self.drives.space();
         // Every write lands on flash.
@@ -949,7 +949,7 @@ impl Store {
         self.capacity = self.capacity.less(bytes);
     }
 
-    /// The capacity that will be left once all that has been logged is in the WAL, the extent store and the index.
+    /// The capacity that will be left once all that has been logged is in the WAL and the extent store.
     fn unclaimed(&self) -> Capacity {
         self.unclaimed_after(0)
     }
@@ -959,7 +959,7 @@ impl Store {
         if self.wal.is_closed() {
             return self.capacity.less(u64::MAX);
         }
-        let claimed_bytes = self.memtables.claimed_bytes() + self.extent_store.unwritten_bytes();
+        let claimed_bytes = self.memtables.unwritten_bytes() + self.extent_store.unwritten_bytes();
         self.capacity.less(claimed_bytes + self.wal.claimed_bytes(wal_bytes, &self.options))
     }
 }

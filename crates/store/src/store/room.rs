@@ -1,9 +1,10 @@
-//! What the store has room to log, and how much a checkpoint may take on. [`Capacity`](crate::capacity::Capacity) has the limits.
+//! What the store has room to log, and how much a checkpoint may take on. [`Capacity`] has the limits.
 
 use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::{FRAGMENT, unless_planted};
 
 use super::Store;
+use crate::capacity::Capacity;
 use crate::span::STRIDE;
 
 /// A checkpoint works off so many rows however full the disk is, since nothing else would make room.
@@ -14,18 +15,23 @@ const EDGES_MAX: u64 = 2;
 impl Store {
     /// Whether a record without fragments may be logged: not if the reserve is nearly gone, or the disk lags far behind.
     pub fn has_room(&self) -> bool {
-        self.unclaimed().may_delete() && self.keeps_up()
+        self.after_rows().may_delete() && self.keeps_up()
     }
 
     /// The same for a record with so many fragments that may use the reserve.
     pub fn has_room_to_store(&self, fragments: usize) -> bool {
         self.has_room()
-            && (fragments == 0 || self.unclaimed().less((fragments * STRIDE) as u64).is_above_floor())
+            && (fragments == 0 || self.after_rows().less((fragments * STRIDE) as u64).is_above_floor())
     }
 
     /// Whether the list of snapshots may change, and versions be dropped. That is the last way to make room.
     pub fn has_room_to_delete_snapshots(&self) -> bool {
-        self.unclaimed().may_delete_snapshots() && self.keeps_up()
+        self.after_rows().may_delete_snapshots() && self.keeps_up()
+    }
+
+    /// Whether nothing that is logged can be synced, because the disk has had no room since the store was opened.
+    pub fn is_read_only(&self) -> bool {
+        self.wal.is_closed()
     }
 
     /// Whether so many inodes wait for checkpoints that work which can wait should add no more.
@@ -57,8 +63,14 @@ impl Store {
     /// How many rows of leftovers the next checkpoint may work off. On a disk that is short of room, checkpoints take turns
     /// with the compactions that free what they have left behind.
     pub(super) fn budget(&self) -> usize {
-        let (most, room) = (self.options.deleted_rows, self.unclaimed().movable_rows() as usize);
+        let (most, room) = (self.options.deleted_rows, self.after_rows().movable_rows() as usize);
         if room < most && self.jobs.awaits_compaction() { 0 } else { room.max(BUDGET_MIN).min(most) }
+    }
+
+    /// The capacity that may be left once the index has all that has been logged. That is a high estimate, so clients are not
+    /// refused by it.
+    pub(super) fn after_rows(&self) -> Capacity {
+        self.unclaimed().less(self.memtables.row_bytes())
     }
 
     fn keeps_up(&self) -> bool {

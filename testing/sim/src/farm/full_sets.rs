@@ -189,11 +189,10 @@ fn a_set_starts_and_is_read_with_no_byte_free_and_goes_on_once_there_is_room() {
             assert_eq!(set.unlink(name(1)), Err(FULL));
         }
         set.assert_first_snapshot_is_whole();
-        set.leave(RESERVE / 2);
+        set.leave(2 * RESERVE);
         assert_eq!(set.unlink(name(1)), Ok(()));
         set.restart();
-        assert!((0..SET_SIZE).all(|server| set.farm.world.server(server).health().is_in_sync()));
-        Ok(())
+        set.farm.await_health()
     });
 }
 

@@ -199,9 +199,27 @@ impl<'a, S: StateMachine> Object<'a, S> {
         self.sessions.lack_of_room(self.id.set(), growth).map_or(Ok(()), |error| Err(error.into()))
     }
 
+    /// Whether some snapshot may have the object.
+    pub fn may_be_in_a_snapshot(&self) -> bool {
+        !self.cache.is_blank() && self.sessions.has_snapshot_from(self.id.set(), self.cache.metadata.tag.born)
+    }
+
+    /// Whether it has not changed since.
+    pub fn is_as_in_a_snapshot(&self) -> bool {
+        !self.cache.is_blank() && self.sessions.has_snapshot_from(self.id.set(), self.cache.metadata.tag.era)
+    }
+
     /// Whether a project may get no more data.
     pub fn is_overdrawn(&self, project: ProjectId) -> bool {
         self.sessions.is_overdrawn(self.id.set(), project, Measure::Bytes)
+    }
+
+    /// Whether it has been so ever `since` some time, as far as this leader has heard.
+    pub fn has_been_overdrawn(&self, project: ProjectId, since: WallTime) -> bool {
+        let ago = Duration::from_nanos(
+            u64::try_from(self.wall.0.saturating_sub(since.0).max(0)).unwrap_or(u64::MAX),
+        );
+        self.sessions.has_been_overdrawn(self.id.set(), project, ago, self.now)
     }
 
     /// Whether the object has no log at all: it is about to be created, or was deleted long ago.

@@ -112,6 +112,8 @@ pub(crate) struct Session {
     participation: Participation,
     /// The latest era that the server has announced.
     era: Era,
+    /// The latest that it has as a snapshot, or that may become one.
+    last_snapshot: Option<Era>,
     /// The run of the server, once it has told this connection.
     boot: Option<BootId>,
     /// Too many stores of its set lack what this client has seen.
@@ -139,6 +141,8 @@ pub(crate) struct Session {
     rejected: Option<String>,
     space: Option<Space>,
     overdrawn: Option<Box<sixfold_protocol::project::Overdrawn>>,
+    /// When it began to say that a project may get no more data, unless it did so from the first.
+    overdrawn_since: std::collections::BTreeMap<sixfold_protocol::id::ProjectId, Instant>,
 }
 
 impl Session {
@@ -314,6 +318,11 @@ impl Sessions {
         let mut eras: [Era; SET_SIZE] = std::array::from_fn(|slot| self[set.server(slot)].era);
         eras.sort_unstable();
         eras[SET_SIZE - 2]
+    }
+
+    /// Whether a set may have a snapshot of this era or a later one. One server alone may have old news.
+    pub(crate) fn has_snapshot_from(&self, set: SetId, era: Era) -> bool {
+        self.answering(set).filter(|session| session.last_snapshot >= Some(era)).nth(1).is_some()
     }
 
     pub(crate) fn grow(&mut self, sets: usize) {

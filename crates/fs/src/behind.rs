@@ -1,29 +1,30 @@
 //! Write-behind: answering a file's writes before they are saved. `docs/design/write-behind.md` has the rules.
 //!
-//! A **run** lasts from the first such write until all are saved, and keeps the file's lock meanwhile. Its writes are gathered
-//! into **pieces**, which a task of its own commits in their order.
+//! A [`Run`] has a file's **write lease**, and gathers its writes into **pieces**. The [`saver`] commits those in their order. What
+//! that can never save is among the [`Losses`].
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::future::pending;
+mod losses;
+mod run;
+mod saver;
+
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::channel::{mpsc, oneshot};
 use futures::future::{Either, join_all, select};
-use futures::stream::{self, FuturesOrdered};
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sixfold_protocol::project::Measure;
+use sixfold_protocol::timing::GIVE_UP_AFTER;
 use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, InodeId};
 
+use self::losses::Losses;
+use self::run::{Offered, Run, Step};
 use crate::inode::InodeState;
-use crate::ops::{Op, Phase, SPANS_MAX, SaveWrites, Seal};
-use crate::{Client, Conflict, Error, HardWait, LogError, Result};
+use crate::ops::{Op, Phase, Seal};
+use crate::{Client, Error, HardWait, LogError, Result};
 
 /// A write is sent off within this time.
 pub const SAVE_EVERY: Duration = Duration::from_millis(100);
-/// So many of a file's pieces are committed at once. They and the next are all that a lost machine loses of it.
-const PIECES_MAX: usize = 4;
 /// With so many files in runs, the writes to any other are saved before they are answered.
 const RUNS_MAX: usize = 32;
 const SET_ID_BITS: u16 = 0o6000;
@@ -38,91 +39,22 @@ pub(crate) struct Behind(Mutex<State>);
 #[derive(Default)]
 struct State {
     runs: BTreeMap<InodeId, Run>,
-    /// The writers that have lost writes, until they are closed.
-    losses: BTreeMap<(InodeId, Writer), Error>,
+    losses: Losses,
+    /// No run may begin.
+    is_strict: bool,
 }
 
-struct Run {
-    /// Those that are complete and not yet saved, the oldest first.
-    pieces: VecDeque<SaveWrites>,
-    /// The spans of the next piece, and its count.
-    spans: Vec<(u64, Vec<u8>)>,
-    count: u64,
-    /// Where the furthest of all its writes stops.
-    end: u64,
-    writers: BTreeSet<Writer>,
-    /// It takes no more writes.
-    is_closing: bool,
-    /// Tells its task that a piece is complete.
-    bell: mpsc::UnboundedSender<Event>,
-    /// These are dropped whenever a piece has been saved, and at the end.
-    waiters: Vec<oneshot::Sender<()>>,
+/// While this lives, no write to a file is answered early.
+pub(crate) struct Precedence<'a> {
+    client: &'a Client,
+    inode: InodeId,
+    /// The serial of the run's lease.
+    run: u64,
 }
 
-enum Event {
-    Piece,
-    Tick,
-    Recall,
-}
-
-/// What has come of offering a write to a run.
-enum Offered {
-    Taken,
-    /// It must be saved before it is answered, and has nothing to wait for.
-    Refused,
-    Later(oneshot::Receiver<()>),
-}
-
-impl Run {
-    fn length(&self) -> usize {
-        self.spans.iter().map(|(_, data)| data.len()).sum()
-    }
-
-    fn complete_piece(&mut self) {
-        if !self.spans.is_empty() {
-            let spans = self.spans.drain(..).map(|(offset, data)| (offset, data.into())).collect();
-            self.pieces.push_back(SaveWrites { count: self.count, spans });
-            self.count = self.count.wrapping_add(1);
-            _ = self.bell.unbounded_send(Event::Piece);
-        }
-    }
-
-    /// Gives a wait for its next step.
-    fn close(&mut self) -> oneshot::Receiver<()> {
-        self.is_closing = true;
-        self.complete_piece();
-        self.await_step()
-    }
-
-    fn await_step(&mut self) -> oneshot::Receiver<()> {
-        let (waiter, wait) = oneshot::channel();
-        self.waiters.push(waiter);
-        wait
-    }
-
-    fn offer(&mut self, writer: Writer, offset: u64, data: &[u8]) -> Offered {
-        if self.length() + data.len() > IO_BYTES_MAX || self.spans.len() == SPANS_MAX {
-            self.complete_piece();
-        }
-        if self.pieces.len() > PIECES_MAX {
-            return Offered::Later(self.await_step());
-        }
-        match self.spans.last_mut().filter(|(start, last)| start + last.len() as u64 == offset) {
-            Some((_, last)) => last.extend_from_slice(data),
-            None => self.spans.push((offset, data.into())),
-        }
-        self.end = self.end.max(offset + data.len() as u64);
-        self.writers.insert(writer);
-        if self.length() == IO_BYTES_MAX {
-            self.complete_piece();
-        }
-        Offered::Taken
-    }
-}
-
-impl State {
-    fn check(&self, inode: InodeId, writer: Writer) -> Result<()> {
-        self.losses.get(&(inode, writer)).cloned().map_or(Ok(()), Err)
+impl Drop for Precedence<'_> {
+    fn drop(&mut self) {
+        self.client.with_run(self.inode, |run| run.calls -= usize::from(run.serial == self.run));
     }
 }
 
@@ -138,12 +70,17 @@ impl Client {
         offset: Option<u64>,
         data: &[u8],
     ) -> Result<bool> {
+        let fits = |offset: &u64| {
+            (1..=IO_BYTES_MAX).contains(&data.len()) && *offset <= FILE_BYTES_MAX - data.len() as u64
+        };
+        let mut may_begin = true;
         loop {
-            match self.offer_write(inode, writer, offset, data)? {
+            match self.offer_write(inode, writer, offset.filter(fits), data, may_begin)? {
                 Offered::Taken => return Ok(true),
                 Offered::Refused => return Ok(false),
-                Offered::Later(step) => _ = step.await,
+                Offered::Later(step) => self.tell(inode, Box::pin(self.await_step(inode, step)).await)?,
             }
+            may_begin = false;
         }
     }
 
@@ -153,165 +90,201 @@ impl Client {
         writer: Writer,
         offset: Option<u64>,
         data: &[u8],
+        may_begin: bool,
     ) -> Result<Offered> {
-        let fits = |offset: &u64| {
-            (1..=IO_BYTES_MAX).contains(&data.len()) && *offset <= FILE_BYTES_MAX - data.len() as u64
+        let lease = || {
+            let look = |it: &InodeState| Some((self.lease_if_allowed(it)?, it.attrs()?.project));
+            let (lease, project) = self.look_if_private(inode, look)?;
+            let is_overdrawn = self.is_overdrawn(inode.set(), project, Measure::Bytes);
+            (!is_overdrawn && self.are_file_locks_sure()).then_some(lease)
         };
-        let count = || {
-            let look = |state: &InodeState| Some((self.count_if_allowed(state)?, state.attrs()?.project));
-            let (count, project) = self.look_if_private(inode, look)?;
-            (!self.is_overdrawn(inode.set(), project, Measure::Bytes)).then_some(count)
-        };
-        let early = offset.filter(fits).and_then(|offset| Some((offset, count()?)));
-        let early = early.filter(|_| self.are_file_locks_sure());
+        let early = offset.and_then(|offset| Some((offset, lease()?)));
         let state = &mut *self.behind().0.lock();
-        state.check(inode, writer)?;
-        if let Some((_, count)) =
-            early.filter(|_| !state.runs.contains_key(&inode) && state.runs.len() < RUNS_MAX)
-        {
-            state.runs.extend(self.begin_run(inode, count).map(|run| (inode, run)));
+        state.losses.check_writer(inode, writer)?;
+        let has_place = !state.is_strict && state.runs.len() < RUNS_MAX && !state.runs.contains_key(&inode);
+        if may_begin && has_place && matches!(early, Some((_, None))) {
+            state.runs.extend(self.begin_run(inode, writer).map(|run| (inode, run)));
         }
-        Ok(match (state.runs.get_mut(&inode), early) {
-            (Some(run), Some((offset, _))) if !run.is_closing => run.offer(writer, offset, data),
-            (Some(run), _) => Offered::Later(run.close()),
-            (None, _) => Offered::Refused,
+        let Some(run) = state.runs.get_mut(&inode) else { return Ok(Offered::Refused) };
+        let is_sure = || self.now() < self.present_until(inode.set(), run.began);
+        Ok(match early {
+            Some(_) if run.is_starting() => Offered::Later(run.next_step()),
+            Some((offset, Some(lease))) if lease == run.serial && run.takes_writes() && is_sure() => {
+                run.offer(writer, offset, data)
+            }
+            _ => run.hurry(u64::MAX).map_or(Offered::Refused, Offered::Later),
         })
     }
 
-    /// The count for a run's first piece, if nothing in this state would keep a write from being saved as it is.
-    fn count_if_allowed(&self, state: &InodeState) -> Option<u64> {
+    /// Gives nothing if something in this state would keep a write from being saved as it is. Otherwise it gives the serial of this client's
+    /// write lease, or none if that could be taken.
+    fn lease_if_allowed(&self, state: &InodeState) -> Option<Option<u64>> {
         let attrs = state.attrs()?;
         let is_plain = attrs.mode & SET_ID_BITS == 0 && attrs.seal == Seal::None;
-        let is_quiet = attrs.turn.phase() == Phase::Quiet && state.page_holder.is_none();
-        state.scribe.count_for(self.id()).filter(|_| is_plain && is_quiet)
-    }
-
-    fn begin_run(&self, inode: InodeId, count: u64) -> Option<Run> {
-        let (recalled, (bell, rung)) = (self.keep_lock(inode)?, mpsc::unbounded());
-        let (saver, wait) =
-            (self.saving(), if HardWait::goes_on() { HardWait::default() } else { HardWait::soft() });
-        self.spawn(wait.around(Box::pin(async move {
-            let ticks = stream::repeat(()).then(|()| saver.sleep(SAVE_EVERY)).map(|()| Event::Tick);
-            let events =
-                stream::select(stream::select(rung, ticks), recalled.map(|()| Event::Recall).into_stream());
-            let outcome = saver.save_pieces(inode, pin!(events)).await;
-            saver.end_run(inode, outcome);
-        })));
-        let (pieces, spans, writers, waiters) = Default::default();
-        Some(Run { pieces, spans, count, end: 0, writers, is_closing: false, bell, waiters })
-    }
-
-    /// Returns once the run has nothing left to save, or has lost a piece. None of its pieces is under way then.
-    async fn save_pieces(
-        &self,
-        inode: InodeId,
-        mut events: impl futures::Stream<Item = Event> + Unpin,
-    ) -> Result<()> {
-        let mut sent = FuturesOrdered::new();
-        loop {
-            let unsent = self.with_run(inode, |run| {
-                let is_over = run.pieces.is_empty() && run.spans.is_empty();
-                (!is_over)
-                    .then(|| Vec::from_iter(run.pieces.iter().take(PIECES_MAX).skip(sent.len()).cloned()))
-            });
-            let Some(unsent) = unsent.flatten() else { return Ok(()) };
-            for piece in unsent {
-                let is_first = sent.is_empty();
-                sent.push_back(Box::pin(
-                    self.apply_under_file_locks(inode, piece).map(move |it| (it, is_first)),
-                ));
-            }
-            let oldest = if sent.is_empty() { pending().left_future() } else { sent.next().right_future() };
-            match select(oldest, events.next()).await {
-                Either::Left((Some((Ok(()), _)), _)) => {
-                    self.with_run(inode, |run| (run.pieces.pop_front(), std::mem::take(&mut run.waiters)));
-                }
-                Either::Left((Some((Err(error), is_first)), _)) => {
-                    while sent.next().await.is_some() {}
-                    // A piece may have overtaken the one before it.
-                    if is_first || error != Error::Conflict(Conflict::Outdated) {
-                        return Err(error);
-                    }
-                }
-                Either::Right((Some(Event::Tick), _)) => _ = self.with_run(inode, Run::complete_piece),
-                Either::Right((Some(Event::Recall), _)) => _ = self.with_run(inode, Run::close),
-                _ => {}
-            }
-        }
-    }
-
-    fn end_run(&self, inode: InodeId, outcome: Result<()>) {
-        let run = self.behind().0.lock().runs.remove(&inode);
-        self.let_lock_go(inode);
-        if let (Some(run), Err(cause)) = (run, outcome) {
-            tracing::error!(%inode, "writes that were answered early are lost: {cause}");
-            let error = match cause {
-                Error::Log(LogError::Full(_)) => cause,
-                _ => Error::WritesLost(inode),
-            };
-            let losses = run.writers.iter().map(|&writer| ((inode, writer), error.clone()));
-            self.behind().0.lock().losses.extend(losses);
-            // The kernel has taken the size that those writes would have given.
-            self.doubt(inode);
-        }
+        (is_plain && attrs.turn.phase() == Phase::Quiet).then_some(())?;
+        let Some(holder) = state.page_holder.filter(|it| !it.has_lapsed) else { return Some(None) };
+        let is_own = holder.holds_writes && holder.token.client == self.id() && !holder.is_recalled;
+        is_own.then_some(Some(holder.token.serial))
     }
 
     fn with_run<T>(&self, inode: InodeId, work: impl FnOnce(&mut Run) -> T) -> Option<T> {
         self.behind().0.lock().runs.get_mut(&inode).map(work)
     }
 
-    /// Whether an operation must wait until a file's run is [over](Self::end_writes).
+    /// Fails as a change would that met the run's setback. The writes are kept all the same.
+    async fn await_step(&self, inode: InodeId, mut step: Step) -> Result<()> {
+        let set = inode.set();
+        loop {
+            let may_pass =
+                |error: &Error| !matches!(error, Error::Log(LogError::Full(_))) && !error.is_ruin();
+            match select(&mut step, pin!(self.sleep(GIVE_UP_AFTER))).await {
+                Either::Left((Ok(setback), _)) if !(may_pass(&setback) && self.waits_for(set)) => {
+                    return Err(setback);
+                }
+                Either::Left(_) => return Ok(()),
+                Either::Right(_) if self.is_writable(set) => {}
+                Either::Right(_) => {
+                    HardWait::meet_outage();
+                    if HardWait::is_over() {
+                        return Err(LogError::Interrupted { inode, down: self.down(set) }.into());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Waits until the writes to a file that have been answered by now are saved, or lost.
+    async fn await_saved(&self, inode: InodeId) -> Result<()> {
+        let Some((serial, pieces)) = self.with_run(inode, |run| (run.serial, run.begun())) else {
+            return Ok(());
+        };
+        let hurry = |run: &mut Run| if run.serial == serial { run.hurry(pieces) } else { None };
+        while let Some(step) = self.with_run(inode, hurry).flatten() {
+            Box::pin(self.await_step(inode, step)).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until a run that has been closed has given its lease back.
+    async fn await_end(&self, inode: InodeId) -> Result<()> {
+        while let Some(step) = self.with_run(inode, |run| run.is_closing().then(|| run.next_step())).flatten()
+        {
+            Box::pin(self.await_step(inode, step)).await?;
+        }
+        Ok(())
+    }
+
+    /// Notes that a program which uses the file gets this outcome.
+    fn tell(&self, inode: InodeId, outcome: Result<()>) -> Result<()> {
+        outcome.inspect_err(|_| _ = self.with_run(inode, Run::note_told))
+    }
+
+    /// Whether an operation must [follow](Self::follow_writes) a file's writes.
     pub(crate) fn is_behind_writes(&self, inode: InodeId, op: &Op) -> bool {
         self.with_run(inode, |_| ()).is_some() && op.follows_writes()
     }
 
+    /// Saves a file's writes for an operation that is to follow them, and keeps later ones from passing it.
+    pub(crate) async fn follow_writes(&self, inode: InodeId, op: &Op) -> Result<Option<Precedence<'_>>> {
+        let precedence = self.with_run(inode, |run| {
+            run.calls += 1;
+            if op.ends_write_lease() {
+                run.close();
+            }
+            run.serial
+        });
+        let precedence = precedence.map(|run| Precedence { client: self, inode, run });
+        self.await_saved(inode).await.map(|()| precedence)
+    }
+
     /// The size that a file's unsaved writes give it at least.
     pub(crate) fn unsaved_end(&self, inode: InodeId) -> u64 {
-        self.with_run(inode, |run| run.end).unwrap_or(0)
+        self.with_run(inode, |run| run.end()).unwrap_or(0)
     }
 
-    /// Waits until the writes to a file that have been answered by now are saved, or lost.
-    pub(crate) async fn end_writes(&self, inode: InodeId) {
-        let mut step = self.with_run(inode, Run::close);
-        while let Some(next) = step {
-            _ = next.await;
-            // A run that is not closing has begun since.
-            step = self.with_run(inode, |run| run.is_closing.then(|| run.await_step())).flatten();
-        }
+    /// Notes that this client has emptied a file, which now lacks no write.
+    pub(crate) fn note_emptied(&self, inode: InodeId) {
+        _ = self.behind().0.lock().losses.report(inode);
     }
 
-    /// Saves a file's writes, and fails if any writer that is still open has lost some.
+    /// Waits until a file's writes are saved or lost, for a program that uses that file.
+    pub async fn await_writes(&self, inode: InodeId) -> Result<()> {
+        self.tell(inode, self.await_saved(inode).await)
+    }
+
+    /// Saves a file's writes, and fails if any have been lost. The loss is not forgotten.
+    pub async fn settle_writes(&self, inode: InodeId) -> Result<()> {
+        self.await_writes(inode).await?;
+        self.behind().0.lock().losses.check(inode)
+    }
+
+    /// The same for an `fsync`. Once that has reported a loss, it lasts only until its writers are closed.
     pub async fn save_writes(&self, inode: InodeId) -> Result<()> {
-        self.end_writes(inode).await;
-        let state = self.behind().0.lock();
-        state
-            .losses
-            .range((inode, Writer(0))..=(inode, Writer(u64::MAX)))
-            .next()
-            .map_or(Ok(()), |(_, it)| Err(it.clone()))
-    }
-
-    /// The same for every file.
-    pub async fn save_all_writes(&self) -> Result<()> {
-        let files = Vec::from_iter(self.behind().0.lock().runs.keys().copied());
-        if !files.is_empty() {
-            Box::pin(join_all(files.into_iter().map(|file| self.end_writes(file)))).await;
-        }
-        self.behind().0.lock().losses.values().next().cloned().map_or(Ok(()), Err)
+        self.await_writes(inode).await?;
+        self.behind().0.lock().losses.report(inode)
     }
 
     /// Saves one writer's writes, and fails if it has ever lost any.
     pub async fn save_writes_of(&self, inode: InodeId, writer: Writer) -> Result<()> {
-        if self.with_run(inode, |run| run.writers.contains(&writer)) == Some(true) {
-            self.end_writes(inode).await;
+        if self.with_run(inode, |run| run.has_writer(writer)) == Some(true) {
+            self.await_writes(inode).await?;
         }
-        self.behind().0.lock().check(inode, writer)
+        self.behind().0.lock().losses.check_writer(inode, writer)
     }
 
-    /// Must follow a writer's last write.
-    pub async fn close_writer(&self, inode: InodeId, writer: Writer) {
-        if self.save_writes_of(inode, writer).await.is_err() {
-            self.behind().0.lock().losses.remove(&(inode, writer));
+    /// Saves every write that a program may still take to be on its way. It passes over a file whose programs know of its setback.
+    pub async fn save_expected_writes(&self) -> Result<()> {
+        self.save_each(|run| !run.is_told()).await
+    }
+
+    /// For a `syncfs`: saves every write, and reports each loss once, or for as long as its writers are open.
+    pub async fn save_all_writes(&self) -> Result<()> {
+        let saved = self.save_each(|_| true).await;
+        saved.and(self.behind().0.lock().losses.report_all())
+    }
+
+    async fn save_each(&self, pick: impl Fn(&Run) -> bool) -> Result<()> {
+        let files = self.files_in_runs(|run| pick(run));
+        if files.is_empty() {
+            return Ok(());
         }
+        Box::pin(join_all(files.into_iter().map(|file| self.await_saved(file)))).await.into_iter().collect()
+    }
+
+    fn files_in_runs(&self, pick: impl Fn(&mut Run) -> bool) -> Vec<InodeId> {
+        let runs = &mut self.behind().0.lock().runs;
+        runs.iter_mut().filter_map(|(inode, run)| pick(run).then_some(*inode)).collect()
+    }
+
+    /// How often this client has lost writes.
+    pub fn count_losses(&self) -> u64 {
+        self.behind().0.lock().losses.count()
+    }
+
+    /// Must follow a writer's last write. The last one's close ends the run, unless that has had a setback.
+    pub async fn close_writer(&self, inode: InodeId, writer: Writer) {
+        let ends = self.with_run(inode, |run| run.remove_writer(writer) && !run.is_told());
+        self.behind().0.lock().losses.close_writer(inode, writer);
+        if ends == Some(true) && self.await_end(inode).await.is_err() {
+            self.with_run(inode, Run::note_told);
+        }
+    }
+
+    /// From now on, every write is saved before it is answered.
+    pub fn answer_no_write_early(&self) {
+        let state = &mut *self.behind().0.lock();
+        state.is_strict = true;
+        state.runs.values_mut().for_each(Run::close);
+    }
+
+    /// For a client that is about to stop: saves every write, however long that takes, and gives every write lease back.
+    /// Returns false if any write is lost meanwhile.
+    pub async fn end_write_behind(&self) -> bool {
+        let losses = self.count_losses();
+        self.answer_no_write_early();
+        for inode in self.files_in_runs(|_| true) {
+            while self.await_end(inode).await.is_err() {}
+        }
+        self.count_losses() == losses
     }
 }

@@ -333,9 +333,11 @@ impl Client {
 
     /// A request is validated here too, because a server would end the session of a client that forwarded a bad one.
     pub(crate) async fn send_once(&self, inode: InodeId, mut request: Request) -> Result<Output> {
-        if !self.is_saving && self.is_behind_writes(inode, &request.op) {
-            Box::pin(self.end_writes(inode)).await;
-        }
+        let _precedence = match !self.is_saving && self.is_behind_writes(inode, &request.op) {
+            true => Box::pin(self.follow_writes(inode, &request.op)).await?,
+            false => None,
+        };
+        let empties = request.op.new_size() == Some(0);
         for &set in self.rests_on.iter().filter(|set| **set != inode.set()) {
             request.dependencies.insert(set, self.positions(set));
         }
@@ -372,6 +374,8 @@ impl Client {
         if answer.as_ref().is_err_and(Error::is_unknown) {
             // The change may have landed, and its author gets no notice.
             self.doubt(inode);
+        } else if empties && answer.is_ok() {
+            self.note_emptied(inode);
         }
         answer
     }

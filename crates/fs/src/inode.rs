@@ -41,7 +41,7 @@ pub struct InodeState {
     pub page_holder: Option<PageHolder>,
     /// Who has last extended the file, unless another client has changed its contents since.
     pub extender: Option<Extender>,
-    /// Who has last changed the contents, if the file [`writes_behind`](Attrs::writes_behind).
+    /// Whose [early writes](Attrs::writes_behind) may land.
     pub scribe: Scribe,
     /// Only a set's counter of inode numbers has this.
     pub numbering: Option<Box<Numbering>>,
@@ -109,6 +109,12 @@ impl InodeState {
     /// Whether a file lock is held or waited for by a client that has not fallen silent.
     pub fn is_locked(&self) -> bool {
         self.file_locks > self.lapsed_locks.unwrap_or(0)
+    }
+
+    /// Whether a client has the [write lease](crate::behind).
+    pub(crate) fn may_lack_writes(&self) -> bool {
+        let is_held = self.page_holder.is_some_and(|holder| holder.holds_writes);
+        sixfold_protocol::unless_planted!(is_held, "behind-stat-past-the-lease", false)
     }
 
     /// The attributes, if the inode is alive.

@@ -31,20 +31,25 @@ impl Client {
     /// Takes the exclusive page lease on a file that is [open](Self::open), once any other holder has given it back.
     /// The byte at the offset `seal` is zeroed if the lease ends without being [given back](PageLease::give_back).
     pub async fn take_page_lease(&self, inode: InodeId, seal: Option<u64>) -> Result<PageLease> {
+        let lease = self.issue_page_lease(inode, seal)?;
+        lease.client.apply(inode, TakePageLease { token: lease.token, seal }).await?;
+        Ok(lease)
+    }
+
+    /// A lease that has yet to be taken.
+    pub(crate) fn issue_page_lease(&self, inode: InodeId, seal: Option<u64>) -> Result<PageLease> {
         if !self.with_held_locks(|held| held.has_room_for_lease()) {
             return Err(Error::TooManyFileLocks);
         }
         let token = AdvisoryLockId { client: self.id(), serial: self.with_held_locks(HeldLocks::issue) };
-        let lease = PageLease {
+        Ok(PageLease {
             client: self.unfenced(),
             inode,
             token,
             issued: self.now(),
             seal,
             is_lost: false.into(),
-        };
-        lease.client.apply(inode, TakePageLease { token, seal }).await?;
-        Ok(lease)
+        })
     }
 }
 
@@ -66,6 +71,10 @@ impl PageLease {
     /// Has the lease count as lost, for a holder that cannot finish what it took the lease for.
     pub fn forfeit(&self) {
         self.is_lost.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn token(&self) -> AdvisoryLockId {
+        self.token
     }
 
     /// The offset of the seal that it was taken with.

@@ -178,35 +178,27 @@ impl Check<'_> {
         }
     }
 
-    /// Gives a new inode in this directory the group and set-group-id bit that the directory hands down.
-    pub(crate) fn inherit(self, mut child: Attrs) -> Result<Attrs> {
-        if let Some(gid) = inherited_group(self.file) {
-            child.gid = gid;
-            if child.kind == Kind::Directory {
-                child.mode |= SET_GID;
-            } else if child.mode & GROUP_EXECUTE != 0 {
-                child.mode = self.mode_for_group(child.mode, gid)?;
-            }
-        }
-        Ok(child)
-    }
-
-    /// The mode and lists of a new inode in this directory. A default list takes the place of the umask.
-    pub(crate) fn inherit_lists(self, child: &Attrs, umask: u16) -> (u16, Lists) {
-        match &self.lists.default {
-            _ if child.kind == Kind::Symlink => (child.mode, Lists::default()),
-            None => (child.mode & !(umask & 0o777), Lists::default()),
+    /// Gives a new inode in this directory all that it takes from there. A default list takes the place of the umask.
+    ///
+    /// The directory's vote checks the `heritage`, so nothing may come from the directory in any other way.
+    pub(crate) fn inherit(self, heritage: &Heritage, child: Attrs, umask: u16) -> Result<(Attrs, Lists)> {
+        let &Heritage { group, ref list, project, writes_behind } = heritage;
+        let is_directory = child.kind == Kind::Directory;
+        let mode = match group {
+            Some(_) if is_directory => child.mode | SET_GID,
+            Some(gid) if child.mode & GROUP_EXECUTE != 0 => self.mode_for_group(child.mode, gid)?,
+            _ => child.mode,
+        };
+        let (mode, lists) = match list {
+            _ if child.kind == Kind::Symlink => (mode, Lists::default()),
+            None => (mode & !(umask & 0o777), Lists::default()),
             Some(list) => {
-                let default = (child.kind == Kind::Directory).then(|| list.clone());
+                let default = is_directory.then(|| list.clone());
                 let lists = Lists { grants: list.grants.clone(), default, has_lost_grants: false };
-                (child.mode & (list.mode | !0o777), lists)
+                (mode & (list.mode | !0o777), lists)
             }
-        }
-    }
-
-    /// All that a new inode takes from this directory.
-    pub(crate) fn heritage(self, project: sixfold_protocol::id::ProjectId) -> Heritage {
-        Heritage { group: inherited_group(self.file), list: self.lists.default.clone(), project }
+        };
+        Ok((Attrs { mode, gid: group.unwrap_or(child.gid), project, writes_behind, ..child }, lists))
     }
 
     /// Whether the caller may read or write the extended attribute called `name`.
@@ -311,9 +303,17 @@ impl Check<'_> {
     }
 }
 
-/// The group that a set-group-id directory gives to every new inode in it.
-fn inherited_group(directory: Permissions) -> Option<u32> {
-    (directory.mode & SET_GID != 0).then_some(directory.gid)
+impl Heritage {
+    /// All that a new inode takes from a directory with these attributes and lists.
+    pub(crate) fn of(directory: &Attrs, lists: &Lists) -> Self {
+        let &Attrs { mode, gid, project, writes_behind, .. } = directory;
+        Self {
+            group: (mode & SET_GID != 0).then_some(gid),
+            list: lists.default.clone(),
+            project,
+            writes_behind,
+        }
+    }
 }
 
 fn either(one: Option<bool>, other: Option<bool>) -> Option<bool> {

@@ -122,8 +122,12 @@ impl Subtree<'_> {
 
     /// Sets whether writes may be answered [before they are saved](crate::behind). The top may be a file.
     pub async fn set_write_behind(&self, is_on: bool) -> std::result::Result<(), Stopped> {
-        self.client.apply(self.top, SetWriteBehind(is_on)).await?;
-        let set = async |member: Member| match self.client.apply(member.inode, SetWriteBehind(is_on)).await {
+        self.client.apply_with_pause(self.top, SetWriteBehind(is_on)).await?;
+        let set = async |member: Member| match self
+            .client
+            .apply_with_pause(member.inode, SetWriteBehind(is_on))
+            .await
+        {
             Err(Error::Sealed | Error::Gone(_)) => Ok(()),
             outcome => outcome,
         };

@@ -44,6 +44,11 @@ pub(crate) fn is_needed() -> bool {
     !behaviour().offers.contains(InitFlags::FUSE_HAS_SYNCFS) && behaviour().releases_in_background
 }
 
+/// Whether a mount is known to get the request, as one type or the other.
+pub(crate) fn hears_of_syncfs() -> bool {
+    behaviour().releases_in_background
+}
+
 /// While this is open, the device cannot pass to another mount.
 pub(crate) struct LoopDevice {
     pub(crate) number: u32,

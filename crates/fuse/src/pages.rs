@@ -31,8 +31,9 @@ use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::{InodeId, Instant, SetId};
 use tokio::sync::{Notify, RwLock};
 
-pub(crate) use self::exits::Exits;
+pub(crate) use self::exits::{Exits, Holder};
 use self::loans::{Loan, Loans, Runs};
+pub(crate) use self::saving::worst;
 use self::sweep::Threads;
 use crate::failure::Result;
 use crate::mount::Mount;

@@ -24,6 +24,7 @@ use crate::frozen::is_frozen;
 use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::order::Lock;
+use crate::publishing::Publishing;
 use crate::quotas::{QUOTA, QuotaReply, parse_order};
 use crate::reply::{DirectRead, PageIn};
 use crate::sealed::Timed;
@@ -323,20 +324,17 @@ impl Filesystem for Requests {
         });
     }
 
-    /// The kernel has written its pages back by now.
     fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         if is_frozen(ino) {
             return reply.ok();
         }
         let mount = self.mount.clone();
-        self.on_inode("fsync", request, ino, reply, |inode| async move {
-            let written = mount.client.save_writes(inode).await;
-            mount.await_stores(ino).await.and(written.map_err(Into::into))
-        });
+        self.on_inode("fsync", request, ino, reply, |_| async move { mount.save_before(Publishing::Fsync(ino)).await });
     }
 
     fn syncfs(&self, request: &Request, ino: INodeNo, reply: ReplyEmpty) {
-        self.on_inode("fsync", request, ino, reply, |_| self.mount.clone().save_all_stores());
+        let mount = self.mount.clone();
+        self.on_inode("fsync", request, ino, reply, |_| async move { mount.save_before(Publishing::Syncfs).await });
     }
 
     fn poll(
@@ -395,7 +393,7 @@ impl Filesystem for Requests {
         let (locks, mount) = (self.locks.clone(), self.mount.clone());
         self.on_inode("close", request, ino, reply, |inode| async move {
             mount.client.close_writer(inode, Writer(handle.0)).await;
-            let released = locks.release(inode, handle).await;
+            let released = locks.release(inode, ino, handle).await;
             mount.outlast_stores(ino).await;
             mount.exits.forget(handle);
             released
@@ -425,7 +423,7 @@ impl Filesystem for Requests {
             return reply.ok();
         }
         self.mount.tree.close_directory(ino);
-        self.on_inode("closedir", request, ino, reply, |dir| self.locks.clone().release(dir, handle));
+        self.on_inode("closedir", request, ino, reply, |dir| self.locks.clone().release(dir, ino, handle));
     }
 
     // File locks. The kernel's ranges include their last byte.

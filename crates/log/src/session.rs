@@ -59,6 +59,8 @@ use crate::outgoing::Outgoing;
 
 /// The servers needed for each [`Mode`](sixfold_protocol::message::Mode).
 pub(crate) const QUORUMS: [usize; 2] = [READ_QUORUM, WRITE_QUORUM];
+/// The room that a disk must have for [`Growth::Early`], from a small disk to a large one. The least takes all that one client can have unsaved.
+const EARLY_MARGIN: Range<u64> = 64 << 20..1 << 30;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum State {
@@ -225,6 +227,10 @@ impl Session {
         self.space.is_none_or(|space| match growth {
             Growth::Data => space.free_bytes > 0,
             Growth::Stream => space.free_bytes > 0 && !space.holds_streams,
+            Growth::Early => {
+                let margin = (space.total_bytes / 64).clamp(EARLY_MARGIN.start, EARLY_MARGIN.end);
+                space.free_bytes >= margin && space.spare_bytes >= EARLY_MARGIN.start && !space.holds_streams
+            }
             Growth::Slight => space.spare_bytes > 0,
         })
     }

@@ -231,12 +231,13 @@ pub(crate) fn run(args: &Args) -> Result<()> {
             (leave(args, &unmounter).inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))), Some(signal))
         }
     };
-    unmounter.end_mappings(SAVE_WITHIN);
+    let is_saved = unmounter.save_everything(SAVE_WITHIN);
     logging::hush();
     // `close` would drop the tasks, and so fail their system calls at once. A forwarded write could then be reported as
     // failed while it was still on its way to a home, and take effect afterwards.
     connection.leave();
     outcome.with_context(|| format!("the mount at {at} did not end cleanly"))?;
+    ensure!(is_saved, "the mount at {at} has stopped with writes or stores that the servers have not taken");
     // A service must come back after a stray signal, but not after `umount`.
     if let Some(signal) = signal.filter(|_| args.stay_in_place) {
         signal_hook::low_level::emulate_default_handler(signal)?;

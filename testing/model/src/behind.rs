@@ -1,16 +1,18 @@
 //! Write-behind: what a mount has answered early is seen by others, lands in order, and is never lost unreported.
 //!
-//! One writer makes a few writes, each a piece of its own, and then closes its file. A rival reads and writes whenever it gets the
-//! lock. The writer can lose the lock or die, and its pieces can arrive in any order, fail, or land although they are reported as failed.
+//! One writer makes a few writes, each a piece of its own, and then closes its file. A rival reads and writes whenever no
+//! write lease stands. The writer can fall silent until that has lapsed, or die, and its pieces can arrive in any order, fail, or land although they are reported as failed.
 
 use crate::search::{Model, Next, Promise, require};
 
-/// Unless the writer has lost the lock with those writes unsaved, or has been unable to save them.
+/// Unless the writer's lease has lapsed with those writes unsaved.
 pub const READS_SEE_ALL: Promise = "a read sees every write that has returned";
 /// Also after the writer's death, or a failure.
 pub const LEAVES_A_PREFIX: Promise = "the file has a prefix of the writer's writes";
 /// The rival's write began after that one had returned.
 pub const KEEPS_LATER_WRITES: Promise = "no write lands over a later one";
+/// The lease has lapsed, and the rival has then written.
+pub const LOSES_ONLY_IN_SILENCE: Promise = "a write is lost only with its machine";
 /// A close that succeeds.
 pub const CLOSE_SAVES_ALL: Promise = "a close has saved every write";
 
@@ -26,14 +28,18 @@ pub struct Behind {
 /// Ways to weaken the rules. Each breaks a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// A write is answered early without the lock.
+    /// A write is answered early without the lease.
     AnswersUnlocked,
-    /// The lock is released before all is saved.
+    /// The lease is given back before all is saved.
     ReleasesUnsaved,
     /// A piece lands whatever the scribe's count is.
     IgnoresCount,
     /// A rival's write leaves the scribe alone.
     IgnoresRival,
+    /// A piece that has failed is not sent again.
+    GivesUp,
+    /// A piece that has landed is refused if it comes again.
+    RefusesRepeat,
     /// A write is taken after a loss.
     WritesOnAfterLoss,
     /// A close does not wait.
@@ -50,7 +56,7 @@ pub struct State {
     count: u8,
     rival_wrote_last: bool,
     // The writer.
-    has_lock: bool,
+    has_lease: bool,
     is_dead: bool,
     is_closed: bool,
     has_lost: bool,
@@ -110,15 +116,13 @@ impl Model for Behind {
             self.mount_steps(state, next);
         }
         (0..state.pieces.len()).for_each(|index| self.piece_steps(state, index, next));
-        if !state.has_lock {
+        if !state.has_lease {
             next.step(format_args!("the rival reads"), |it| {
                 it.demand(it.has_all() || it.is_excused, READS_SEE_ALL)
             });
             next.step(format_args!("the rival writes"), |it| {
                 it.before_rival = it.returned;
-                if !it.rival_wrote_last && !self.has(Flaw::IgnoresRival) {
-                    (it.rival_wrote_last, it.count) = (true, it.count + 1);
-                }
+                it.rival_wrote_last = !self.has(Flaw::IgnoresRival);
             });
         }
     }
@@ -139,7 +143,7 @@ impl Behind {
         }
         let write = state.returned;
         if write < self.writes && (!state.has_lost || self.has(Flaw::WritesOnAfterLoss)) {
-            if (state.has_lock || self.has(Flaw::AnswersUnlocked)) && !state.rival_wrote_last {
+            if (state.has_lease || self.has(Flaw::AnswersUnlocked)) && !state.rival_wrote_last {
                 next.step(format_args!("write {write} is answered early"), |it| {
                     let count = it.pieces.last().map_or(it.count, |last| last.count + 1);
                     it.pieces.push(Piece { write, count, stage: Stage::Unsent, was_sent_first: false });
@@ -149,7 +153,6 @@ impl Behind {
             if state.pieces.is_empty() {
                 next.step(format_args!("write {write} is saved, and answered"), |it| {
                     it.land(write);
-                    it.count += u8::from(std::mem::take(&mut it.rival_wrote_last));
                     it.returned += 1;
                 });
             }
@@ -163,16 +166,21 @@ impl Behind {
     }
 
     fn mount_steps(&self, state: &State, next: &mut Next<State>) {
-        if !state.has_lock {
-            next.step(format_args!("the writer takes the lock"), |it| it.has_lock = true);
-        } else if state.pieces.is_empty() || self.has(Flaw::ReleasesUnsaved) {
-            next.step(format_args!("the writer releases the lock"), |it| it.has_lock = false);
-        }
-        for dies in [false, true].into_iter().filter(|dies| state.has_lock || *dies) {
-            next.step(format_args!("the writer {}", if dies { "dies" } else { "loses the lock" }), |it| {
-                (it.has_lock, it.is_dead) = (false, dies);
-                it.is_excused |= !it.pieces.is_empty();
+        if !state.has_lease && state.pieces.is_empty() {
+            next.step(format_args!("the writer takes the lease"), |it| {
+                (it.has_lease, it.rival_wrote_last, it.count) = (true, false, 0);
             });
+        } else if state.has_lease && (state.pieces.is_empty() || self.has(Flaw::ReleasesUnsaved)) {
+            next.step(format_args!("the writer gives the lease back"), |it| it.has_lease = false);
+        }
+        for dies in [false, true].into_iter().filter(|dies| state.has_lease || *dies) {
+            next.step(
+                format_args!("the writer {}", if dies { "dies" } else { "is silent for too long" }),
+                |it| {
+                    (it.has_lease, it.is_dead) = (false, dies);
+                    it.is_excused |= !it.pieces.is_empty();
+                },
+            );
         }
         if let Some(index) = state.pieces.iter().position(|piece| piece.stage == Stage::Unsent) {
             next.step(format_args!("write {} is sent", state.pieces[index].write), |it| {
@@ -184,14 +192,17 @@ impl Behind {
             Some((Stage::Saved, _)) => {
                 next.step(format_args!("the writer hears of a save"), |it| _ = it.pieces.remove(0))
             }
-            Some((Stage::Outdated, false)) if is_quiet => {
+            Some(oldest @ ((Stage::Outdated, false) | (Stage::Failed, _)))
+                if is_quiet && !(oldest.0 == Stage::Failed && self.has(Flaw::GivesUp)) =>
+            {
                 next.step(format_args!("the writer starts again"), |it| {
                     it.pieces.iter_mut().for_each(|piece| piece.stage = Stage::Unsent);
                 })
             }
             Some((Stage::Outdated | Stage::Failed, _)) if is_quiet => {
                 next.step(format_args!("the run ends in a loss"), |it| {
-                    (it.has_lost, it.is_excused, it.pieces) = (true, true, Vec::new());
+                    it.demand(it.is_excused, LOSES_ONLY_IN_SILENCE);
+                    (it.has_lost, it.pieces) = (true, Vec::new());
                 });
             }
             _ => {}
@@ -201,6 +212,11 @@ impl Behind {
     fn piece_steps(&self, state: &State, index: usize, next: &mut Next<State>) {
         let Piece { write, count, stage: Stage::Sent, .. } = state.pieces[index] else { return };
         next.step(format_args!("write {write} fails"), |it| it.pieces[index].stage = Stage::Failed);
+        if !state.rival_wrote_last && count < state.count && !self.has(Flaw::RefusesRepeat) {
+            return next.step(format_args!("write {write} is found to have landed"), |it| {
+                it.pieces[index].stage = Stage::Saved
+            });
+        }
         if state.rival_wrote_last || count != state.count && !self.has(Flaw::IgnoresCount) {
             return next.step(format_args!("write {write} is refused"), |it| {
                 it.pieces[index].stage = Stage::Outdated

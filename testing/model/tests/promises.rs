@@ -362,7 +362,7 @@ fn every_rule_of_audits_is_needed() {
 fn write_behind_keeps_its_promises_and_every_rule_for_that_is_needed() {
     use sixfold_model::behind::Flaw::*;
     use sixfold_model::behind::{
-        Behind, CLOSE_SAVES_ALL, KEEPS_LATER_WRITES, LEAVES_A_PREFIX, READS_SEE_ALL,
+        Behind, CLOSE_SAVES_ALL, KEEPS_LATER_WRITES, LEAVES_A_PREFIX, LOSES_ONLY_IN_SILENCE, READS_SEE_ALL,
     };
     holds(Behind { writes: 5, flaw: None });
     for (flaw, promise) in [
@@ -370,6 +370,8 @@ fn write_behind_keeps_its_promises_and_every_rule_for_that_is_needed() {
         (ReleasesUnsaved, READS_SEE_ALL),
         (IgnoresCount, LEAVES_A_PREFIX),
         (IgnoresRival, KEEPS_LATER_WRITES),
+        (GivesUp, LOSES_ONLY_IN_SILENCE),
+        (RefusesRepeat, LOSES_ONLY_IN_SILENCE),
         (WritesOnAfterLoss, LEAVES_A_PREFIX),
         (ClosesAtOnce, CLOSE_SAVES_ALL),
         (ForgetsLoss, CLOSE_SAVES_ALL),

@@ -244,6 +244,7 @@ fn no_encoding_of_a_page_lease_or_a_lapsed_lock_changes_without_a_new_level() {
             is_recalled: true,
             has_lapsed: false,
             seal: None,
+            holds_writes: false,
         }),
         lapsed_locks: Some(7),
         ..InodeState::default()

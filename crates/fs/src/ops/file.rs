@@ -40,7 +40,7 @@ impl Operation for Stat {
     }
 
     fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Attrs> {
-        let state = view.state()?;
+        let state = view.state().filter(|it| !it.may_lack_writes())?;
         let attrs = state.attrs().filter(|_| !state.edits().any(Edit::changes_stat))?;
         Some(Attrs { is_leased: state.page_holder.is_some(), ..attrs.shown() })
     }
@@ -70,7 +70,7 @@ impl Operation for StatToRead {
     }
 
     fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Attrs> {
-        view.state()?.attrs().map(Attrs::shown)
+        view.state().filter(|it| !it.may_lack_writes())?.attrs().map(Attrs::shown)
     }
 }
 
@@ -95,7 +95,7 @@ impl Operation for StatSettled {
     }
 
     fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Attrs> {
-        view.settled_state()?.attrs().map(Attrs::shown)
+        view.settled_state().filter(|it| !it.may_lack_writes())?.attrs().map(Attrs::shown)
     }
 }
 
@@ -495,9 +495,7 @@ fn store_contents(inode: &mut View, attrs: Attrs, size: u64) -> Attrs {
     let (stripes, mtime) = (attrs.stripes.min(stripes_of(0..size).end), inode.wall());
     let revision = attrs.revision.wrapping_add(attrs.may_be_running().into());
     let client = inode.caller();
-    if attrs.writes_behind {
-        inode.state_mut().scribe.note(client);
-    }
+    inode.state_mut().scribe.note(client);
     let own = inode.state().extender.filter(|it| it.client == client);
     inode.state_mut().extender = if size > attrs.size { Some(Extender { client }) } else { own };
     inode.store_attrs(Attrs { size, stripes, mtime, revision, ..attrs })

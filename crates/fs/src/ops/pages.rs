@@ -14,7 +14,7 @@ use serde::Deserialize;
 use sixfold_log::{Data, Growth, Object, Properties, Stop};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::reference::Flags;
-use sixfold_protocol::timing::INTENT_PATIENCE;
+use sixfold_protocol::timing::{INTENT_PATIENCE, OPEN_REF_LEASE};
 use sixfold_protocol::validate::{Checked, Sender, count};
 use sixfold_protocol::{IO_BYTES_MAX, Instant, OpId, unless_planted};
 
@@ -39,6 +39,8 @@ pub struct PageHolder {
     pub has_lapsed: bool,
     /// The offset of the seal.
     pub seal: Option<u64>,
+    /// It is a [write lease](crate::behind), so the holder may be ahead of the size and the times too.
+    pub holds_writes: bool,
 }
 
 impl PageHolder {
@@ -51,7 +53,7 @@ impl PageHolder {
         let (token, has_lapsed) = (record.locks[0].id(), record.lapsed_at.is_some());
         Some(match before {
             Some(before) if before.token == token => Self { has_lapsed, ..before },
-            _ => Self { token, is_recalled: false, has_lapsed, seal: None },
+            _ => Self { token, is_recalled: false, has_lapsed, seal: None, holds_writes: false },
         })
     }
 }
@@ -75,7 +77,9 @@ impl Op {
             | Self::AppendToEdge(_)
             | Self::SaveWrites(_)
             | Self::WriteBack(_) => true,
-            Self::Allocate(_) | Self::EmptyInTurn(_) | Self::TakePageLease(_) => true,
+            Self::Allocate(_) | Self::EmptyInTurn(_) | Self::TakePageLease(_) | Self::TakeWriteLease(_) => {
+                true
+            }
             Self::SetAttrs(set) => set.size.is_some() || set.mtime.is_some(),
             _ => false,
         }
@@ -92,20 +96,22 @@ pub(super) fn wait_for_pages(
     since: &mut Option<Instant>,
     may_write: bool,
 ) -> Step<()> {
-    if !op.meets_pages() {
+    let (holder, caller, set) = (inode.state().page_holder, inode.caller(), inode.id().set());
+    let meets_writes = inode.state().may_lack_writes() && op.follows_writes();
+    if !op.meets_pages() && !meets_writes {
         return Ok(());
     }
-    let (holder, caller, set) = (inode.state().page_holder, inode.caller(), inode.id().set());
     if holder.is_none() {
         return wait_for_lulls(inode, op);
     }
     let is_write = op.properties().is_write;
-    let is_rival = |holder: &PageHolder| holder.token.client != caller || matches!(op, Op::TakePageLease(_));
+    let is_rival = |holder: &PageHolder| holder.token.client != caller || op.ends_write_lease();
     let Some(holder) = holder.filter(is_rival) else { return Ok(()) };
-    // Nothing can be saved or ended, so the read gets what is committed. That has every acknowledged store.
+    // Nothing can be saved or ended, so the read gets what is committed. That has every acknowledged store. Writes that have been
+    // answered are first waited for as long as a silent holder is.
     let cannot_end = match holder {
         PageHolder { has_lapsed: true, .. } => !inode.is_writable(set) || !may_write,
-        _ => inode.refuses_writes(set),
+        _ => inode.refuses_writes(set) && (!meets_writes || inode.is_short_for(set, OPEN_REF_LEASE)),
     };
     if !is_write && unless_planted!(cannot_end, "pages-read-past-a-lease", true) {
         return Ok(());

@@ -290,6 +290,7 @@ impl Op {
                 | Self::SetList(_)
                 | Self::SetSeal(_)
                 | Self::SetWriteBehind(_)
+                | Self::TakeWriteLease(_)
                 | Self::SaveWrites(_)
                 | Self::Vote(_)
         )

@@ -59,6 +59,7 @@ pub struct Heritage {
     pub group: Option<u32>,
     pub list: Option<AccessList>,
     pub project: sixfold_protocol::id::ProjectId,
+    pub writes_behind: bool,
 }
 
 impl Operation for Vote {
@@ -175,7 +176,7 @@ impl Vote {
             unless_planted!(inode.permission()?.ownership()?, "sticky-bit-without-the-owner");
         }
         if let Some(heritage) = heritage
-            && *heritage != inode.permission()?.heritage(inode.attrs()?.project)
+            && *heritage != Heritage::of(&inode.attrs()?, &inode.state().lists)
         {
             return refuse(Conflict::GroupChanged);
         }

@@ -71,7 +71,7 @@ impl Op {
         matches!(self, Self::Write(_) | Self::AppendToEdge(_) | Self::SaveWrites(_) | Self::Allocate(_))
     }
 
-    fn new_size(&self) -> Option<u64> {
+    pub(crate) fn new_size(&self) -> Option<u64> {
         match self {
             Self::SetAttrs(set) | Self::EmptyInTurn(EmptyInTurn { set, .. }) => set.size,
             _ => None,

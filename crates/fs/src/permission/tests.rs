@@ -147,7 +147,13 @@ fn a_write_drops_the_set_id_bits_that_the_writer_could_abuse() {
 fn a_set_group_id_directory_hands_down_its_group() {
     let inherit = |caller: Identity, parent, kind, mode| {
         let check = Check { caller: &caller, file: directory(parent), lists: &NO_LISTS };
-        check.inherit(Attrs::new(kind, mode, WallTime(0))).map(|attrs| (attrs.mode, attrs.gid))
+        let heritage = Heritage::of(
+            &Attrs { gid: GROUP, ..Attrs::new(Kind::Directory, parent, WallTime(0)) },
+            &NO_LISTS,
+        );
+        check
+            .inherit(&heritage, Attrs::new(kind, mode, WallTime(0)), 0)
+            .map(|(attrs, _)| (attrs.mode, attrs.gid))
     };
     assert_eq!(inherit(stranger(), 0o777, Kind::Directory, 0o755), Ok((0o755, 0)));
     assert_eq!(inherit(stranger(), 0o2777, Kind::Directory, 0o755), Ok((0o2755, GROUP)));

@@ -28,6 +28,7 @@ use super::{Place, shared_memory};
 use crate::failure::{Failure, Result};
 use crate::lost_locks::{LockList, LockedFile};
 use crate::mount::Mount;
+use crate::publishing::{Publishing, Unlocker};
 use crate::quirks::Syscall;
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -61,6 +62,8 @@ struct Local {
     /// How many of each owner's lock calls are under way, and whether any two of them have overlapped.
     calls: HashMap<Holder, (u32, bool)>,
     shares: LockShares,
+    /// How often the mount had lost writes when each holder got its first lock.
+    losses_before: HashMap<Holder, u64>,
     /// The file for commits that was claimed together with each open file of shared memory.
     commit_files: HashMap<FileHandle, (InodeId, Open)>,
     /// The open files through which a program has tried to be the first user of an LMDB table, and met another machine.
@@ -238,17 +241,12 @@ impl FileLocks {
         if self.mount.handles.opening(handle).access == Some(libc::O_RDWR) {
             self.mount.exits.note_close(handle, node, process);
         }
-        let written = self.client.save_writes_of(inode, sixfold_fs::behind::Writer(handle.0)).await;
         // A release names no thread, so any close counts that may be the last of a locked open file.
         let owners = self.local.lock().owners_through(inode, handle).into_iter().chain([process]);
         let holders =
             Vec::from_iter(owners.filter(|it| self.client.holds_file_lock(inode, *it)).map(|it| (inode, it)));
-        let mut saved = Ok(());
-        if !holders.is_empty() {
-            saved = Box::pin(self.mount.save_before_close(node, &holders, (process, thread)))
-                .await
-                .map_err(unsaved);
-        }
+        let saved =
+            self.save_before_unlock(node, &holders, Unlocker::Close(&holders, (process, thread))).await;
         let owners = self.local.lock().extract(inode, |owner, _| *owner == process);
         match owners.first().and_then(|_| self.mount.keep_for_stores((inode, process))) {
             Some(kept) => {
@@ -260,11 +258,29 @@ impl FileLocks {
             }
             None => self.free_all(inode, owners).await?,
         }
-        self.mount.await_stores(node).await.and(saved).and(written.map_err(Into::into))
+        self.mount.save_before(Publishing::Close(node, handle)).await.and(saved.map_err(unsaved))
+    }
+
+    /// Saves what the locks of these holders may guard.
+    async fn save_before_unlock(&self, locked: INodeNo, holders: &[Holder], by: Unlocker<'_>) -> Result<()> {
+        if holders.is_empty() {
+            return Ok(());
+        }
+        let each = holders.iter().filter_map(|holder| self.local.lock().losses_before.get(holder).copied());
+        let losses_before = each.min().unwrap_or(u64::MAX);
+        Box::pin(self.mount.save_before(Publishing::Unlock { locked, losses_before, by })).await
     }
 
     /// Closes an open file or directory, and frees the locks that were taken through it.
-    pub(crate) async fn release(self: Arc<Self>, inode: InodeId, handle: FileHandle) -> Result<()> {
+    pub(crate) async fn release(
+        self: Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        handle: FileHandle,
+    ) -> Result<()> {
+        let holders =
+            Vec::from_iter(self.local.lock().owners_through(inode, handle).into_iter().map(|it| (inode, it)));
+        let saved = self.save_before_unlock(node, &holders, Unlocker::Release).await;
         let _open_until_unlocked = self.mount.handles.take(handle);
         let commits = self.local.lock().commit_files.remove(&handle);
         self.local.lock().latecomers.remove(&handle);
@@ -274,9 +290,11 @@ impl FileLocks {
                 self.local.lock().extract(inode, |_, handles| handles.remove(&handle) && handles.is_empty());
             self.free_all(inode, owners)
         };
-        let Some((commits, _commits_open_until_unlocked)) = commits else { return free(inode).await };
+        let Some((commits, _commits_open_until_unlocked)) = commits else {
+            return free(inode).await.and(saved);
+        };
         let (own, others) = join(free(inode), free(commits)).await;
-        own.and(others)
+        own.and(others).and(saved)
     }
 
     async fn change(&self, mut request: SetLock, interrupt: Option<Interrupt>) -> Result<()> {
@@ -285,10 +303,12 @@ impl FileLocks {
             request.bytes =
                 self.mount.meant_range(inode, request.node, request.bytes, request.thread).await?;
         }
-        let bytes = request.bytes.clone();
+        let (bytes, holder) = (request.bytes.clone(), (inode, owner));
+        let save =
+            async || self.save_before_unlock(request.node, &[holder], Unlocker::Call(request.thread)).await;
         if kind == LockType::Unlock {
             HardWait::ignore_interruptions();
-            let saved = self.mount.save_before_unlock(request.node, request.thread).await.map_err(unsaved);
+            let saved = save().await.map_err(unsaved);
             return match self.free(inode, owner, bytes).await {
                 Ok(Unlocked::AfterLoss) => Err(Errno::EIO.into()),
                 Ok(_) if !self.client.holds_file_lock(inode, owner) => {
@@ -300,8 +320,8 @@ impl FileLocks {
             };
         }
         if kind == LockType::Read && self.client.bytes_not_locked(inode, owner, &bytes) != [bytes.clone()] {
-            // A downgrade lets readers in, so it fails while stores wait for the servers. The last unlock reports a loss.
-            let saved = self.mount.save_before_unlock(request.node, request.thread).await;
+            // A downgrade lets readers in, so it fails while writes or stores wait for the servers. The last unlock reports a loss.
+            let saved = save().await;
             saved.or_else(|failure| if failure.cluster_error().is_some() { Err(failure) } else { Ok(()) })?;
         }
         if !self.client.are_file_locks_sure() {
@@ -311,7 +331,6 @@ impl FileLocks {
         if !has_room {
             return Err(Errno::ENOLCK.into());
         }
-        let holder = (inode, owner);
         self.local.lock().calls.entry(holder).and_modify(|it| *it = (it.0 + 1, true)).or_insert((1, false));
         let result = self.take_for_use(&request, interrupt).await;
         let calls = &mut self.local.lock().calls;
@@ -472,7 +491,7 @@ impl FileLocks {
             self.free(inode, owner, WHOLE_FILE).await?;
             return Err(Errno::ENOLCK.into());
         }
-        self.return_share_if_unused(inode, owner);
+        self.review_holder(inode, owner);
         result
     }
 
@@ -485,8 +504,13 @@ impl FileLocks {
         file
     }
 
-    fn return_share_if_unused(&self, inode: InodeId, owner: FileLockOwner) {
-        if !self.client.holds_file_lock(inode, owner) {
+    /// Must follow each change of an owner's locks.
+    fn review_holder(&self, inode: InodeId, owner: FileLockOwner) {
+        if self.client.holds_file_lock(inode, owner) {
+            let losses = self.client.count_losses();
+            self.local.lock().losses_before.entry((inode, owner)).or_insert(losses);
+        } else {
+            self.local.lock().losses_before.remove(&(inode, owner));
             self.local.lock().shares.remove((inode, owner));
             self.list.iter().for_each(|list| list.remove((inode, owner)));
         }
@@ -599,10 +623,8 @@ impl FileLocks {
     }
 
     async fn free(&self, inode: InodeId, owner: FileLockOwner, bytes: Range<u64>) -> Result<Unlocked> {
-        // Nothing says which files the lock guards. Their writers are told of any loss.
-        _ = self.client.save_all_writes().await;
         let result = self.client.free_file_lock(inode, owner, bytes).await;
-        self.return_share_if_unused(inode, owner);
+        self.review_holder(inode, owner);
         Ok(result?)
     }
 }
@@ -611,7 +633,7 @@ fn has_come(interrupt: &Interrupt) -> bool {
     interrupt.clone().now_or_never().is_some()
 }
 
-/// An unlock whose stores are not saved frees its lock all the same, which an outage's own error would deny.
+/// An unlock whose writes or stores are not saved frees its lock all the same, which an outage's own error would deny.
 fn unsaved(_: Failure) -> Failure {
     Errno::EIO.into()
 }

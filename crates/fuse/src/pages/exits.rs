@@ -31,7 +31,7 @@ const CLOSERS_MAX: usize = 64;
 const EXIT_WITHIN: Duration = Duration::from_secs(2);
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
-type Holder = (InodeId, FileLockOwner);
+pub(crate) type Holder = (InodeId, FileLockOwner);
 
 #[derive(Default)]
 pub(crate) struct Exits {
@@ -139,7 +139,7 @@ impl Drop for Kept {
 
 impl Mount {
     /// Must come before a `close` of the `locked` node is answered that may free the locks of these holders.
-    pub(crate) async fn save_before_close(
+    pub(crate) async fn save_stores_before_close(
         self: &Arc<Self>,
         locked: INodeNo,
         holders: &[Holder],

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use fuser::{Errno, INodeNo};
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join, join_all, select};
 use sixfold_fs::inode::Attrs;
 use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::timing::WAIT_MAX;
@@ -63,11 +63,16 @@ impl Mount {
             && matches!(select(pin!(refused), pin!(saved)).await, Either::Right((Ok(()), _)))
     }
 
-    /// The kernel starts its write-backs for a `syncfs`, but does not wait for them.
-    pub(crate) async fn save_all_stores(self: Arc<Self>) -> Result<()> {
+    /// Saves the stores of those nodes that may have any.
+    pub(crate) async fn save_any_stores(&self, nodes: &[INodeNo]) -> Result<()> {
+        let has_any = |node: &INodeNo| self.pages(*node).is_some_and(|it| it.look(State::may_have_stores));
+        let nodes = HashSet::from_iter(nodes.iter().copied().filter(has_any));
+        if nodes.is_empty() { Ok(()) } else { Box::pin(self.save_each(nodes)).await }
+    }
+
+    pub(crate) async fn save_all_stores(&self) -> Result<()> {
         let mapped = self.page_cache.mapped.lock().clone();
-        let written = self.client.save_all_writes().await;
-        self.save_each(mapped).await.and(written.map_err(Into::into))
+        self.save_each(mapped).await
     }
 
     /// Must come before a thread frees a lock on the `locked` node. Nothing says which files that lock guards, so this
@@ -97,8 +102,7 @@ impl Mount {
     }
 
     /// The same, and also for the `locked` node itself. The next holder must find the stores even if this machine dies.
-    pub(crate) async fn save_before_unlock(&self, locked: INodeNo, thread: u32) -> Result<()> {
-        _ = self.client.save_all_writes().await;
+    pub(crate) async fn save_stores_before_unlock(&self, locked: INodeNo, thread: u32) -> Result<()> {
         let others = match self.save_guarded_stores(locked, thread).await {
             Some(saved) => saved,
             // Any of them may be the thread's. But it must not fail for good because another program has lost its stores.
@@ -124,23 +128,29 @@ impl Mount {
         Ok(if may_mislead(&attrs) && !is_saved { Attrs { stripes: 1, ..attrs } } else { attrs })
     }
 
-    /// Saves every store and ends every mapping, so that no other machine waits for a mount that is stopping.
-    pub(crate) async fn give_up_pages(self: Arc<Self>) {
-        _ = self.client.save_all_writes().await;
+    /// Saves every write and every store, and ends every mapping and lease, so that no other machine waits for a mount that is stopping.
+    /// Returns false if anything is lost meanwhile.
+    pub(crate) async fn save_before_stop(self: Arc<Self>) -> bool {
         let mapped = self.page_cache.mapped.lock().clone();
         let give_up = async |pages: Arc<Pages>| {
-            // A loss has been logged. The sweep finds the stores that a flush cannot.
+            let was_dead = pages.check_alive().is_err();
+            // The sweep finds the stores that a flush cannot.
             if self.save_stores(pages.node).await.is_err() {
                 self.sweep_all(&pages).await;
             }
+            let is_saved = was_dead || pages.look(|it| it.death.is_none() && it.saved >= it.arrived);
             let lease = pages.look(|state| state.exclusive.clone());
             self.kill_node(pages.node);
             self.sweep_all(&pages).await;
             if let Some(lease) = lease {
                 lease.abandon().await;
             }
+            is_saved
         };
-        join_all(Vec::from_iter(mapped.into_iter().filter_map(|node| self.pages(node)).map(give_up))).await;
+        let stored =
+            join_all(Vec::from_iter(mapped.into_iter().filter_map(|node| self.pages(node)).map(give_up)));
+        let (is_written, stored) = join(self.client.end_write_behind(), stored).await;
+        is_written && !stored.contains(&false)
     }
 
     /// Returns whether the kernel has sent every store.
@@ -162,8 +172,8 @@ impl Mount {
     }
 }
 
-/// Stores that the servers have yet to take count before those that are lost.
-fn worst(results: impl IntoIterator<Item = Result<()>>) -> Result<()> {
+/// What the servers have yet to take counts before what is lost.
+pub(crate) fn worst(results: impl IntoIterator<Item = Result<()>>) -> Result<()> {
     results
         .into_iter()
         .filter_map(Result::err)

@@ -1,6 +1,7 @@
 //! Keeping the lock for changes that the state machine has answered, and has yet to submit.
 //!
-//! Every other client's call needs the lock. So nobody misses such a change, unless the lock is lost.
+//! Every other client's call needs the lock, so its recall or loss tells the holder to submit them. Only the state machine can keep
+//! others from missing them once the lock is lost.
 
 use futures::channel::oneshot;
 use sixfold_protocol::ClientId;
@@ -24,7 +25,7 @@ impl<S: StateMachine> Inode<S> {
             && self.lock.is_undisturbed(cx);
         let may_commit = self.lock.write_quorum(cx, self.pipeline.committed()).is_some()
             && !cx.sessions.is_unadmitted(self.id.set())
-            && cx.sessions.lack_of_room(self.id.set(), Growth::Stream).is_none();
+            && cx.sessions.lack_of_room(self.id.set(), Growth::Early).is_none();
         (is_private && may_commit).then_some(&self.cache.state)
     }
 

@@ -359,7 +359,7 @@ impl Lock {
         if matches!(phase, Phase::Serving) && grants.is_recalled() {
             let may_write = grants.answering(cx).count() >= WRITE_QUORUM;
             let has_work = has_more || may_write && has_deferred || handoff.owes_any(queue, may_write);
-            let stays = unless_planted!(is_kept && may_write, "behind-release-what-is-unsaved", false);
+            let stays = is_kept && may_write;
             if !stays && (handoff.has_served_too_long(cx, self.inode) || !has_work) {
                 cx.stats.handoffs += 1;
                 return Some(Ending::Release);

@@ -26,8 +26,10 @@ pub enum Growth {
     Data,
     /// So much new data that it can wait for a server's drives, and leave its flash to small writes.
     Stream,
-    /// Something small that programs need in order to get on with other sets, or to clean up, or stores that a mapping
-    /// has taken. It may use a part of the servers' reserve.
+    /// New data that is answered before it is saved, and so must still fit when others have gone on writing.
+    Early,
+    /// Something small that programs need in order to get on with other sets, or to clean up, or stores and writes that a
+    /// mount has taken. It may use a part of the servers' reserve.
     Slight,
 }
 
@@ -35,6 +37,11 @@ impl Sessions {
     /// Whether enough of a set's servers answer for a lock in this mode to be of use.
     pub(crate) fn has_quorum(&self, set: SetId, mode: Mode) -> bool {
         self.short_since.get(usize::from(set.0)).is_none_or(|since| since[mode as usize].is_none())
+    }
+
+    /// Since when too few have been answering for a write.
+    pub(crate) fn unwritable_since(&self, set: SetId) -> Option<Instant> {
+        self.short_since.get(usize::from(set.0))?[Mode::Exclusive as usize]
     }
 
     /// Whether so many servers refuse this client a lease that it cannot use a lock in this mode. They do that to the laggard's

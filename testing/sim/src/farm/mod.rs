@@ -41,6 +41,7 @@ mod relays;
 mod removals;
 mod repairs;
 mod restores;
+mod returned_writes;
 mod reverts;
 mod rollbacks;
 mod seals;

@@ -95,7 +95,7 @@ async fn keep_writing(client: Client, file: InodeId, shared: &Shared, mut rng: R
 }
 
 impl Farm {
-    fn make_file_behind(&mut self) -> InodeId {
+    pub(super) fn make_file_behind(&mut self) -> InodeId {
         self.make(async |client| {
             client.apply(ROOT, SetWriteBehind(true)).await?;
             create(&client, ROOT, "frame", Kind::File).await

@@ -5,6 +5,7 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::thread;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -113,7 +114,7 @@ fn every_way_of_looking_on_either_machine_sees_each_write_that_has_returned() {
 fn a_killed_mount_leaves_a_prefix_and_all_that_was_synced_renamed_or_unlocked() {
     let cluster = cluster();
     let lock = || File::create(cluster.path(0, "lock")).unwrap();
-    for way in ["nothing", "fsync", "close", "rename", "unlock"] {
+    for way in ["nothing", "fsync", "close", "rename", "unlock", "syncfs"] {
         let guard = lock();
         guard.lock().unwrap();
         let (file, data) = warm_file(&cluster.path(0, way), 0);
@@ -123,6 +124,7 @@ fn a_killed_mount_leaves_a_prefix_and_all_that_was_synced_renamed_or_unlocked() 
             "close" => drop(file.try_clone().unwrap()),
             "rename" => fs::rename(cluster.path(0, way), cluster.path(0, name)).unwrap(),
             "unlock" => guard.unlock().unwrap(),
+            "syncfs" => rustix::fs::syncfs(&guard).unwrap(),
             _ => {}
         }
         cluster.kill([Node::Client(0)]);
@@ -165,6 +167,65 @@ fn a_paused_mount_reports_what_it_has_lost_and_overwrites_nothing() {
         !was_saved
     });
     assert!(has_lost);
+}
+
+#[test]
+fn a_loss_fails_the_unlock_that_guards_it_and_an_fsync_after_the_close() {
+    let cluster = cluster();
+    let guard = File::create(cluster.path(0, "lock")).unwrap();
+    guard.lock().unwrap();
+    // The pause must come before the timer, and a busy machine can miss that.
+    let lose = |round: &u32| {
+        let (mut file, data) = warm_file(&cluster.path(0, &round.to_string()), 0);
+        file.sync_all().and_then(|()| file.write_all(b"early")).unwrap();
+        cluster.pause(Node::Client(0));
+        let rival = File::options().write(true).open(cluster.path(1, &round.to_string())).unwrap();
+        let is_lost = rival.metadata().unwrap().size() == data.len() as u64;
+        rival.write_all_at(b"R", 0).unwrap();
+        cluster.signal(Node::Client(0), Signal::CONT);
+        is_lost
+    };
+    let path = cluster.path(0, &(0..10).find(lose).unwrap().to_string());
+    let errno = |outcome: std::io::Result<()>| outcome.err().and_then(|it| it.raw_os_error());
+    assert_eq!(errno(guard.unlock()), Some(libc::EIO));
+    guard.lock().and_then(|()| guard.unlock()).unwrap();
+    assert_eq!(errno(fs::rename(&path, cluster.path(0, "published"))), Some(libc::EIO));
+    let reopened = File::open(&path).unwrap();
+    assert_eq!(errno(reopened.sync_all()), Some(libc::EIO));
+    reopened.sync_all().unwrap();
+}
+
+#[test]
+fn a_mount_that_is_stopped_saves_every_write_that_has_returned() {
+    let cluster = cluster();
+    let files = [0, 1, 2, 3].map(|name| (name, warm_file(&cluster.path(0, &name.to_string()), 0)));
+    thread::scope(|scope| {
+        let writers = files.map(|(name, (mut file, data))| {
+            // The pauses keep the files small, however long the stop takes.
+            let mut write = move || file.write_all(b"more").map(|()| thread::sleep(Duration::from_micros(50)));
+            scope.spawn(move || (name, data.len() + 4 * (0..).take_while(|_| write().is_ok()).count()))
+        });
+        cluster.signal(Node::Client(0), Signal::TERM);
+        for (name, returned) in writers.map(|writer| writer.join().unwrap()) {
+            let size = fs::metadata(cluster.path(1, &name.to_string())).unwrap().size();
+            assert!(size >= returned as u64, "{size} bytes are left of {returned}");
+        }
+    });
+}
+
+#[test]
+fn a_rename_saves_the_stores_into_its_file() {
+    let cluster = cluster();
+    let (mapped, mut stored) = warm_file(&cluster.path(0, "draft"), 0);
+    // SAFETY: nothing else changes the file.
+    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&mapped).unwrap() };
+    for bytes in [&mut mapping[..], &mut stored[..]] {
+        bytes[..5].copy_from_slice(b"store");
+    }
+    fs::rename(cluster.path(0, "draft"), cluster.path(0, "published")).unwrap();
+    cluster.kill([Node::Client(0)]);
+    drop((mapping, mapped));
+    assert!(fs::read(cluster.path(1, "published")).unwrap() == stored);
 }
 
 #[test]

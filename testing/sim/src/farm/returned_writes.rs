@@ -11,7 +11,6 @@ use sixfold_protocol::timing::SILENT_CLIENT_MAX;
 
 use super::*;
 use crate::Verdict;
-use crate::dice::Dice;
 use crate::fault::Fault;
 use crate::harness::ROOT;
 

@@ -4,6 +4,7 @@
 //! that can never save is among the [`Losses`].
 
 mod losses;
+mod readers;
 mod run;
 mod saver;
 
@@ -11,6 +12,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{Either, join_all, select};
 use parking_lot::Mutex;
 use sixfold_protocol::project::Measure;
@@ -78,7 +80,7 @@ impl Client {
             match self.offer_write(inode, writer, offset.filter(fits), data, may_begin)? {
                 Offered::Taken => return Ok(true),
                 Offered::Refused => return Ok(false),
-                Offered::Later(step) => self.tell(inode, Box::pin(self.await_step(inode, step)).await)?,
+                Offered::Later(step) => Box::pin(self.await_step(inode, step)).await?,
             }
             may_begin = false;
         }
@@ -154,15 +156,28 @@ impl Client {
     }
 
     /// Waits until the writes to a file that have been answered by now are saved, or lost.
-    async fn await_saved(&self, inode: InodeId) -> Result<()> {
-        let Some((serial, pieces)) = self.with_run(inode, |run| (run.serial, run.begun())) else {
-            return Ok(());
-        };
-        let hurry = |run: &mut Run| if run.serial == serial { run.hurry(pieces) } else { None };
-        while let Some(step) = self.with_run(inode, hurry).flatten() {
+    pub async fn await_writes(&self, inode: InodeId) -> Result<()> {
+        let next_step = self.steps_to_save(inode);
+        while let Some(step) = self.with_run(inode, &next_step).flatten() {
             Box::pin(self.await_step(inode, step)).await?;
         }
         Ok(())
+    }
+
+    /// The same, but only until they have had a setback.
+    async fn await_writes_in_reach(&self, inode: InodeId) {
+        let next_step = self.steps_to_save(inode);
+        while let Some(step) =
+            self.with_run(inode, |run| next_step(run).filter(|_| !run.has_setback())).flatten()
+        {
+            _ = step.await;
+        }
+    }
+
+    /// Gives what hurries a run on, for as long as that has writes which have been answered by now.
+    fn steps_to_save(&self, inode: InodeId) -> impl Fn(&mut Run) -> Option<Step> + use<> {
+        let due = self.with_run(inode, |run| (run.serial, run.begun()));
+        move |run| due.filter(|(serial, _)| *serial == run.serial).and_then(|(_, pieces)| run.hurry(pieces))
     }
 
     /// Waits until a run that has been closed has given its lease back.
@@ -172,11 +187,6 @@ impl Client {
             Box::pin(self.await_step(inode, step)).await?;
         }
         Ok(())
-    }
-
-    /// Notes that a program which uses the file gets this outcome.
-    fn tell(&self, inode: InodeId, outcome: Result<()>) -> Result<()> {
-        outcome.inspect_err(|_| _ = self.with_run(inode, Run::note_told))
     }
 
     /// Whether an operation must [follow](Self::follow_writes) a file's writes.
@@ -194,7 +204,7 @@ impl Client {
             run.serial
         });
         let precedence = precedence.map(|run| Precedence { client: self, inode, run });
-        self.await_saved(inode).await.map(|()| precedence)
+        self.await_writes(inode).await.map(|()| precedence)
     }
 
     /// The size that a file's unsaved writes give it at least.
@@ -205,11 +215,6 @@ impl Client {
     /// Notes that this client has emptied a file, which now lacks no write.
     pub(crate) fn note_emptied(&self, inode: InodeId) {
         _ = self.behind().0.lock().losses.report(inode);
-    }
-
-    /// Waits until a file's writes are saved or lost, for a program that uses that file.
-    pub async fn await_writes(&self, inode: InodeId) -> Result<()> {
-        self.tell(inode, self.await_saved(inode).await)
     }
 
     /// Saves a file's writes, and fails if any have been lost. The loss is not forgotten.
@@ -232,28 +237,30 @@ impl Client {
         self.behind().0.lock().losses.check_writer(inode, writer)
     }
 
-    /// Saves every write that a program may still take to be on its way. It passes over a file whose programs know of its setback.
-    pub async fn save_expected_writes(&self) -> Result<()> {
-        self.save_each(|run| !run.is_told()).await
+    /// Saves every file's writes. An outage holds this up, or fails it, only for those of the writers that are `needed`.
+    pub async fn await_all_writes(&self, is_needed: impl Fn(Writer) -> bool) -> Result<()> {
+        self.await_each(self.list_runs(|run| run.owed_writers().any(&is_needed))).await
+    }
+
+    async fn await_each(&self, files: Vec<(InodeId, bool)>) -> Result<()> {
+        let save = async |(inode, is_needed)| match is_needed {
+            true => self.await_writes(inode).await,
+            false => self.await_writes_in_reach(inode).map(Ok).await,
+        };
+        if files.is_empty() {
+            return Ok(());
+        }
+        Box::pin(join_all(files.into_iter().map(save))).await.into_iter().collect()
     }
 
     /// For a `syncfs`: saves every write, and reports each loss once, or for as long as its writers are open.
     pub async fn save_all_writes(&self) -> Result<()> {
-        let saved = self.save_each(|_| true).await;
+        let saved = self.await_each(self.list_runs(|_| true)).await;
         saved.and(self.behind().0.lock().losses.report_all())
     }
 
-    async fn save_each(&self, pick: impl Fn(&Run) -> bool) -> Result<()> {
-        let files = self.files_in_runs(|run| pick(run));
-        if files.is_empty() {
-            return Ok(());
-        }
-        Box::pin(join_all(files.into_iter().map(|file| self.await_saved(file)))).await.into_iter().collect()
-    }
-
-    fn files_in_runs(&self, pick: impl Fn(&mut Run) -> bool) -> Vec<InodeId> {
-        let runs = &mut self.behind().0.lock().runs;
-        runs.iter_mut().filter_map(|(inode, run)| pick(run).then_some(*inode)).collect()
+    fn list_runs<T>(&self, look: impl Fn(&Run) -> T) -> Vec<(InodeId, T)> {
+        self.behind().0.lock().runs.iter().map(|(inode, run)| (*inode, look(run))).collect()
     }
 
     /// How often this client has lost writes.
@@ -263,10 +270,11 @@ impl Client {
 
     /// Must follow a writer's last write. The last one's close ends the run, unless that has had a setback.
     pub async fn close_writer(&self, inode: InodeId, writer: Writer) {
-        let ends = self.with_run(inode, |run| run.remove_writer(writer) && !run.is_told());
+        let ends = self.with_run(inode, |run| run.remove_writer(writer) && !run.has_setback());
         self.behind().0.lock().losses.close_writer(inode, writer);
-        if ends == Some(true) && self.await_end(inode).await.is_err() {
-            self.with_run(inode, Run::note_told);
+        if ends == Some(true) {
+            // The saver logs a setback, and goes on.
+            _ = self.await_end(inode).await;
         }
     }
 
@@ -282,7 +290,7 @@ impl Client {
     pub async fn end_write_behind(&self) -> bool {
         let losses = self.count_losses();
         self.answer_no_write_early();
-        for inode in self.files_in_runs(|_| true) {
+        for (inode, ()) in self.list_runs(|_| ()) {
             while self.await_end(inode).await.is_err() {}
         }
         self.count_losses() == losses

@@ -268,7 +268,7 @@ impl Client {
 
     /// Runs a request, clearing away any abandoned transaction that blocks it, and waiting for room that is on its
     /// way. That wait is here and not in the inode's queue, so that it holds no lock and outlasts a forwarded request.
-    pub(crate) async fn send(&self, inode: InodeId, request: Request) -> Result<Output> {
+    pub(crate) async fn send(&self, inode: InodeId, mut request: Request) -> Result<Output> {
         let (mut waited, mut retries, mut last_blocker) = (Duration::ZERO, Retries::default(), None);
         let mut saved_at = None;
         loop {
@@ -297,6 +297,12 @@ impl Client {
                         retries.note_progress();
                     }
                     retries.next(self, inode).await?;
+                }
+                Err(Error::Conflict(Conflict::UnsavedWrites(lease)))
+                    if request.passed_lease != Some(lease) =>
+                {
+                    request.passed_lease =
+                        Box::pin(self.outwait_write_lease(inode, lease, &mut waited)).await?;
                 }
                 Err(Error::Log(lack @ (LogError::Full(set) | LogError::Reclaiming(set)))) => {
                     let is_coming =

@@ -88,7 +88,7 @@ pub enum Conflict {
     Outranked { inode: InodeId, tx: OpId },
     /// This directory is sticky, so the caller must be shown to own what loses a name in it. Or it no longer is.
     Sticky(InodeId),
-    /// The directory no longer hands down the group or the access list that the new inode was given.
+    /// The directory no longer hands down what the new inode was given.
     GroupChanged,
     /// Transactions that the present permissions have let through are still under way, or a directory has no room for an earmark.
     Busy,
@@ -98,6 +98,8 @@ pub enum Conflict {
     FileLock(Box<FileLock>),
     /// Another client's page lease has lapsed, or is slow to come back.
     PageLease,
+    /// Another client has this write lease, and the set cannot take its writes.
+    UnsavedWrites(sixfold_protocol::metadata::AdvisoryLockId),
     /// This write may have run, but the inode no longer has its reply.
     Forgotten(OpId),
     /// The driver has given the call up, for the other of its mount and its home to go on.

@@ -33,6 +33,8 @@ pub(crate) struct Handle {
     opening: Opening,
     /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
     caught_up_at: Instant,
+    /// The thread whose write was last answered early.
+    early_writer: Option<u32>,
     /// It has been polled as a ring polls.
     is_polled: bool,
     _open: Open,
@@ -68,6 +70,7 @@ impl Handles {
                 access: Some(following.flags.0 & libc::O_ACCMODE),
             },
             caught_up_at: Instant::now(),
+            early_writer: None,
             is_polled: false,
             _open,
             following,
@@ -103,6 +106,16 @@ impl Handles {
 
     pub(crate) fn caught_up_at(&self, id: FileHandle) -> Option<Instant> {
         self.table.lock().open.get(&id).map(|handle| handle.caught_up_at)
+    }
+
+    pub(crate) fn note_early_write(&self, id: FileHandle, thread: u32) {
+        self.table.lock().open.get_mut(&id).into_iter().for_each(|handle| handle.early_writer = Some(thread));
+    }
+
+    /// Whether a thread has opened the file, or has made its last early write.
+    pub(crate) fn is_written_by(&self, id: FileHandle, thread: u32) -> bool {
+        let is_its = |handle: &Handle| handle.opening.thread == thread || handle.early_writer == Some(thread);
+        self.table.lock().open.get(&id).is_some_and(is_its)
     }
 
     pub(crate) fn note_poll(&self, id: FileHandle) {

@@ -17,8 +17,8 @@ pub(crate) enum Publishing<'a> {
     Fsync(INodeNo),
     Syncfs,
     Link(INodeNo),
-    /// It has the files that get new names. It may also be what tells others of any other file.
-    Rename(&'a [INodeNo]),
+    /// It has the files that get new names, and the calling thread. It may also be what tells others of any other file.
+    Rename(&'a [INodeNo], u32),
     /// The `close` of one open file.
     Close(INodeNo, FileHandle),
     /// What may free locks on a file. Nothing says which files those guard.
@@ -57,21 +57,33 @@ impl Mount {
             Publishing::Syncfs => client.save_all_writes().await,
             Publishing::Link(node) => client.settle_writes(inode(node)).await,
             Publishing::Close(node, handle) => client.save_writes_of(inode(node), Writer(handle.0)).await,
-            Publishing::Rename(nodes) => {
-                client.save_expected_writes().await?;
+            Publishing::Rename(nodes, thread) => {
+                self.await_all_writes(Some(thread)).await?;
                 for node in nodes {
                     client.settle_writes(inode(*node)).await?;
                 }
                 Ok(())
             }
             // A lock must not fail for good because another program has lost writes, so only a loss under it counts.
-            Publishing::Unlock { locked, losses_before, .. } => {
-                client.save_expected_writes().await?;
+            Publishing::Unlock { locked, losses_before, by } => {
+                let thread = match by {
+                    Unlocker::Call(thread) | Unlocker::Close(_, (_, thread)) => Some(thread),
+                    Unlocker::Release => None,
+                };
+                self.await_all_writes(thread).await?;
                 client.await_writes(inode(locked)).await?;
                 let has_lost = client.count_losses() > losses_before;
                 if has_lost { Err(Error::WritesLost(inode(locked))) } else { Ok(()) }
             }
         }
+    }
+
+    /// One set's outage must not stop every program. So the writes that it holds up count only for their own thread, and their leases
+    /// keep everybody else from missing them.
+    async fn await_all_writes(&self, thread: Option<u32>) -> sixfold_fs::Result<()> {
+        let is_own =
+            |Writer(handle)| thread.is_some_and(|it| self.handles.is_written_by(FileHandle(handle), it));
+        self.client.await_all_writes(is_own).await
     }
 
     async fn save_stores_before(self: &Arc<Self>, call: Publishing<'_>) -> Result<()> {
@@ -81,7 +93,7 @@ impl Mount {
             // It starts its write-backs for this, but does not wait for them.
             Publishing::Syncfs => Box::pin(self.save_all_stores()).await,
             Publishing::Link(node) => self.save_any_stores(&[node]).await,
-            Publishing::Rename(nodes) => self.save_any_stores(nodes).await,
+            Publishing::Rename(nodes, _) => self.save_any_stores(nodes).await,
             Publishing::Unlock { locked, by: Unlocker::Call(thread), .. } => {
                 Box::pin(self.save_stores_before_unlock(locked, thread)).await
             }

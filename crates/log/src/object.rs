@@ -170,11 +170,6 @@ impl<'a, S: StateMachine> Object<'a, S> {
         !self.is_writable(set) && self.sessions.outage(set, mode, Instant(0), self.now).is_some()
     }
 
-    /// Whether it has been short of them for this long.
-    pub fn is_short_for(&self, set: SetId, time: std::time::Duration) -> bool {
-        self.sessions.unwritable_since(set).is_some_and(|since| self.now - since >= time)
-    }
-
     /// Whether a wait for a set, which began at `since`, has outlasted `timeout`.
     pub fn is_overdue(&self, timeout: Timeout, set: SetId, since: Instant) -> bool {
         self.sessions.is_overdue(timeout, set, since, self.now)

@@ -31,7 +31,8 @@ pub(super) struct Run {
     end: u64,
     /// Those that are open, and how many pieces hold all that each has written.
     writers: BTreeMap<Writer, u64>,
-    setback: Setback,
+    /// The servers have refused the oldest piece for now.
+    has_setback: bool,
     /// Tells the saver that there is something to do.
     bell: mpsc::UnboundedSender<()>,
     waiters: Vec<oneshot::Sender<Error>>,
@@ -44,15 +45,6 @@ enum Stage {
     Closing,
 }
 
-/// Whether the servers have refused the oldest piece for now.
-#[derive(Clone, Copy, PartialEq)]
-enum Setback {
-    None,
-    Untold,
-    /// A call on the file has failed for it.
-    Told,
-}
-
 /// What has come of offering a write to a run.
 pub(super) enum Offered {
     Taken,
@@ -63,9 +55,9 @@ pub(super) enum Offered {
 
 impl Run {
     pub(super) fn new(serial: u64, began: Instant, writer: Writer, bell: mpsc::UnboundedSender<()>) -> Self {
-        let (stage, setback, writers) = (Stage::TakingLease, Setback::None, [(writer, 0)].into());
+        let (stage, has_setback, writers) = (Stage::TakingLease, false, [(writer, 0)].into());
         let (calls, pieces, saved, spans, end, waiters) = Default::default();
-        Self { serial, began, calls, stage, pieces, saved, spans, end, writers, setback, bell, waiters }
+        Self { serial, began, calls, stage, pieces, saved, spans, end, writers, has_setback, bell, waiters }
     }
 
     pub(super) fn is_starting(&self) -> bool {
@@ -84,8 +76,8 @@ impl Run {
         self.begun() == self.saved
     }
 
-    pub(super) fn is_told(&self) -> bool {
-        self.setback == Setback::Told
+    pub(super) fn has_setback(&self) -> bool {
+        self.has_setback
     }
 
     pub(super) fn has_writer(&self, writer: Writer) -> bool {
@@ -186,7 +178,7 @@ impl Run {
 
     pub(super) fn note_saved(&mut self) {
         self.pieces.pop_front();
-        (self.saved, self.setback) = (self.saved + 1, Setback::None);
+        (self.saved, self.has_setback) = (self.saved + 1, false);
         if self.is_saved() {
             self.end = 0;
         }
@@ -204,16 +196,6 @@ impl Run {
     /// Returns whether it is a new one.
     pub(super) fn note_setback(&mut self, error: &Error) -> bool {
         self.waiters.drain(..).for_each(|waiter| _ = waiter.send(error.clone()));
-        let is_new = self.setback == Setback::None;
-        if is_new {
-            self.setback = Setback::Untold;
-        }
-        is_new
-    }
-
-    pub(super) fn note_told(&mut self) {
-        if self.setback == Setback::Untold {
-            self.setback = Setback::Told;
-        }
+        !std::mem::replace(&mut self.has_setback, true)
     }
 }

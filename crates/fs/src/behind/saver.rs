@@ -8,7 +8,7 @@ use futures::channel::mpsc;
 use futures::future::{Either, select};
 use futures::stream::{self, FuturesOrdered};
 use futures::{FutureExt, Stream, StreamExt};
-use sixfold_protocol::timing::{RECONNECT_AFTER, rest_after};
+use sixfold_protocol::timing::{BACK_OFF, rest_after};
 use sixfold_protocol::{InodeId, Instant, unless_planted};
 
 use super::run::Run;
@@ -91,7 +91,7 @@ impl Client {
                     // A piece that is outdated has overtaken the one before it. One that has landed can be sent again.
                     while sent.next().await.is_some() {}
                     if let Some(since) = failing_since {
-                        self.sleep(rest_after(self.now() - since).min(RECONNECT_AFTER)).await;
+                        self.sleep(rest_after(self.now() - since).clamp(BACK_OFF.start, BACK_OFF.end)).await;
                     }
                 }
                 Either::Right((Some(Event::Tick), _)) => {

@@ -46,7 +46,7 @@ impl Client {
             && Box::pin(self.unfenced().apply_once(inode, LapseFileLocks(lapsed))).await.is_ok()
     }
 
-    async fn inspect_everywhere(&self, inode: InodeId) -> Vec<Inspected> {
+    pub(crate) async fn inspect_everywhere(&self, inode: InodeId) -> Vec<Inspected> {
         let (set, down) = (inode.set(), self.down(inode.set()));
         let in_reach = set.servers().filter(|server| !down.contains(server));
         let asked = FuturesUnordered::from_iter(in_reach.map(|it| self.ask(it, Query::Inspect(vec![inode]))));

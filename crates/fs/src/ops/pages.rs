@@ -14,7 +14,7 @@ use serde::Deserialize;
 use sixfold_log::{Data, Growth, Object, Properties, Stop};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::reference::Flags;
-use sixfold_protocol::timing::{INTENT_PATIENCE, OPEN_REF_LEASE};
+use sixfold_protocol::timing::INTENT_PATIENCE;
 use sixfold_protocol::validate::{Checked, Sender, count};
 use sixfold_protocol::{IO_BYTES_MAX, Instant, OpId, unless_planted};
 
@@ -90,11 +90,13 @@ impl Op {
 /// log entry that ends the lease, before the holder can take another.
 ///
 /// `since` keeps when the operation was first held up. A client that `may_write` can end a lease that has lapsed.
+/// It may have [`passed`](super::Request::passed_lease) a write lease.
 pub(super) fn wait_for_pages(
     inode: &mut Object<InodeState>,
     op: &Op,
     since: &mut Option<Instant>,
     may_write: bool,
+    passed: Option<AdvisoryLockId>,
 ) -> Step<()> {
     let (holder, caller, set) = (inode.state().page_holder, inode.caller(), inode.id().set());
     let meets_writes = inode.state().may_lack_writes() && op.follows_writes();
@@ -107,11 +109,18 @@ pub(super) fn wait_for_pages(
     let is_write = op.properties().is_write;
     let is_rival = |holder: &PageHolder| holder.token.client != caller || op.ends_write_lease();
     let Some(holder) = holder.filter(is_rival) else { return Ok(()) };
-    // Nothing can be saved or ended, so the read gets what is committed. That has every acknowledged store. Writes that have been
-    // answered are first waited for as long as a silent holder is.
+    // The holder may have answered writes that it cannot save. Only the servers can tell the caller whether it still counts.
+    if meets_writes && !is_write && !holder.has_lapsed && !inode.is_writable(set) {
+        return if passed == Some(holder.token) {
+            Ok(())
+        } else {
+            refuse(Conflict::UnsavedWrites(holder.token))
+        };
+    }
+    // Nothing can be saved or ended, so the read gets what is committed. That has every acknowledged store.
     let cannot_end = match holder {
         PageHolder { has_lapsed: true, .. } => !inode.is_writable(set) || !may_write,
-        _ => inode.refuses_writes(set) && (!meets_writes || inode.is_short_for(set, OPEN_REF_LEASE)),
+        _ => inode.refuses_writes(set),
     };
     if !is_write && unless_planted!(cannot_end, "pages-read-past-a-lease", true) {
         return Ok(());

@@ -52,6 +52,8 @@ pub struct Request {
     /// The client can write. So it can end a lapsed page lease or pause a directory, and would rather hear
     /// [`Conflict::Busy`] than have a `stat` wait again and again.
     pub may_pause: bool,
+    /// A read goes past this write lease while its set cannot write, since the holder has fallen silent or has given it up.
+    pub passed_lease: Option<AdvisoryLockId>,
     /// For a mount's change of a file's contents.
     pub pass: Option<Pass>,
     /// What a change rests on in other sets.
@@ -93,7 +95,7 @@ sixfold_format::forms! {
         5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>,
         6 debts: sixfold_format::Sparse<sixfold_format::Set<(wire::forms::SetId, wire::forms::OpId)>>,
         7 author: Option<wire::forms::ClientId>, 9 project: Option<wire::forms::ProjectId>, 21 pass: Option<forms::Pass>, 170 wants_receipt: sixfold_format::Sparse<bool>,
-        171 is_early: sixfold_format::Sparse<bool>;
+        171 is_early: sixfold_format::Sparse<bool>, 22 passed_lease: Option<wire::forms::AdvisoryLockId>;
         without answer, is_guarded, earlier, extra_waits, held_up_at, blocked
     }
 }
@@ -109,6 +111,7 @@ impl Request {
             lock_tokens,
             verdicts,
             may_pause,
+            passed_lease: None,
             pass: None,
             dependencies,
             debts: Debts::new(),
@@ -142,6 +145,7 @@ impl Request {
             lock_tokens,
             verdicts,
             may_pause: _,
+            passed_lease: _,
             pass: _,
             dependencies,
             debts,
@@ -219,7 +223,7 @@ impl Request {
         check_project(object.state(), &self.op, self.project)?;
         // A change that waits here keeps its mount from serving pages, which a cut may need. So the refusal comes first.
         let next_phase = check_pass(object, &self.op, self.pass)?;
-        wait_for_pages(object, &self.op, &mut self.held_up_at, self.may_pause)?;
+        wait_for_pages(object, &self.op, &mut self.held_up_at, self.may_pause, self.passed_lease)?;
         wait_for_refill(object, &self.op, &mut self.held_up_at)?;
         let state = object.state();
         let must_wait_again = self.op == Op::Stat(Stat)

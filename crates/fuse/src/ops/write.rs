@@ -65,6 +65,7 @@ impl Mount {
                     match self.client.write_behind(to.inode, Writer(piece.handle.0), early, &data).await {
                         Ok(false) => self.commit_write(manner, to.inode, write, caller).await,
                         Ok(true) => {
+                            self.handles.note_early_write(piece.handle, caller.thread);
                             self.meter.note(|usage| usage.written_bytes += length);
                             Ok(call.committed..call.committed + length)
                         }

@@ -39,11 +39,6 @@ impl Sessions {
         self.short_since.get(usize::from(set.0)).is_none_or(|since| since[mode as usize].is_none())
     }
 
-    /// Since when too few have been answering for a write.
-    pub(crate) fn unwritable_since(&self, set: SetId) -> Option<Instant> {
-        self.short_since.get(usize::from(set.0))?[Mode::Exclusive as usize]
-    }
-
     /// Whether so many servers refuse this client a lease that it cannot use a lock in this mode. They do that to the laggard's
     /// home, which cannot tell otherwise if it is cut off from the servers that report it.
     pub(crate) fn is_refused_leases(&self, set: SetId, mode: Mode) -> bool {

@@ -202,7 +202,8 @@ fn a_mount_that_is_stopped_saves_every_write_that_has_returned() {
     thread::scope(|scope| {
         let writers = files.map(|(name, (mut file, data))| {
             // The pauses keep the files small, however long the stop takes.
-            let mut write = move || file.write_all(b"more").map(|()| thread::sleep(Duration::from_micros(50)));
+            let mut write =
+                move || file.write_all(b"more").map(|()| thread::sleep(Duration::from_micros(50)));
             scope.spawn(move || (name, data.len() + 4 * (0..).take_while(|_| write().is_ok()).count()))
         });
         cluster.signal(Node::Client(0), Signal::TERM);

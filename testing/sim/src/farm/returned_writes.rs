@@ -173,16 +173,43 @@ fn a_silence_of_under_seven_seconds_or_an_outage_as_long_loses_and_hides_no_writ
 }
 
 #[test]
-fn a_long_outage_loses_no_write_although_calls_fail() {
+fn a_long_outage_loses_and_hides_no_write_although_calls_fail() {
     on_cases(12, |seed| {
         let mut farm = Farm::new(seed);
-        let render = Render::start(&mut farm, 1000);
+        let (reader, render) = (farm.mount(), Render::start(&mut farm, 1000));
         let fault = [Fault::TwoDown, Fault::ThreeDown, Fault::SetPowerCut][seed as usize % 3];
         let remedies = fault.strike(0, &mut farm.world, &mut farm.rng);
-        farm.pass(40 * SECOND);
+        farm.pass(10 * SECOND);
+        let (file, due) = (render.file, render.shared.returned.load(Relaxed));
+        let seen = farm.start(reader, async move |client| client.stat(file).await);
+        if farm.wait(seen, 10 * SECOND).ok_or("a stat hangs")?.is_ok_and(|attrs| attrs.size < due) {
+            return Err("a stat has missed writes".into());
+        }
+        // Only a call that needs these writes waits for them.
+        let others = farm.call(render.writer, async |client| client.await_all_writes(|_| false).await).1;
+        assert!(others < PROMPT, "{others:?}");
+        assert!(farm.answer(render.writer, async |client| client.await_all_writes(|_| true).await).is_err());
+        farm.pass(20 * SECOND);
         remedies.into_iter().for_each(|remedy| remedy.apply(&mut farm.world));
         farm.pass(10 * SECOND);
         render.finish(&mut farm, Vec::new())
+    });
+}
+
+#[test]
+fn four_servers_give_a_file_whose_writer_has_died_or_has_saved_all() {
+    on_cases(12, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, [writer, reader]) = (farm.make_file_behind(), [farm.mount(), farm.mount()]);
+        farm.call(writer, async move |client| write(&client, file, 0..10).await);
+        assert!(farm.call(writer, async move |client| write(&client, file, 10..20).await).0);
+        farm.pass(SECOND);
+        Fault::TwoDown.strike(0, &mut farm.world, &mut farm.rng);
+        if seed % 2 == 0 {
+            farm.world.stop(writer, Stop::PowerCut);
+        }
+        let size = farm.attempt(reader, async move |client| client.stat(file).await)?.size;
+        if size == 20 { Ok(()) } else { Err(format!("it has {size} bytes")) }
     });
 }
 

@@ -94,8 +94,9 @@ sixfold_format::forms! {
         3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool,
         5 dependencies: sixfold_format::Sparse<sixfold_format::Map<wire::forms::SetId, [Option<wire::forms::Synced>; 6]>>,
         6 debts: sixfold_format::Sparse<sixfold_format::Set<(wire::forms::SetId, wire::forms::OpId)>>,
-        7 author: Option<wire::forms::ClientId>, 9 project: Option<wire::forms::ProjectId>, 21 pass: Option<forms::Pass>, 170 wants_receipt: sixfold_format::Sparse<bool>,
-        171 is_early: sixfold_format::Sparse<bool>, 22 passed_lease: Option<wire::forms::AdvisoryLockId>;
+        7 author: Option<wire::forms::ClientId>, 9 project: Option<wire::forms::ProjectId>, 21 pass: Option<forms::Pass>,
+        22 passed_lease: Option<wire::forms::AdvisoryLockId>, 170 wants_receipt: sixfold_format::Sparse<bool>,
+        171 is_early: sixfold_format::Sparse<bool>;
         without answer, is_guarded, earlier, extra_waits, held_up_at, blocked
     }
 }

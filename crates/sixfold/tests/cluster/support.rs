@@ -110,21 +110,28 @@ impl Cluster {
         let cluster = Self::up(&format!("--sets 1 --mounts {mounts}"));
         fs::set_permissions(cluster.path(0, ""), PermissionsExt::from_mode(0o777)).unwrap();
         for mount in 0..mounts {
-            cluster.signal(Node::Client(mount), Signal::TERM);
-            eventually("the mount ends", || cluster.pid(Node::Client(mount)).is_none());
             let mut command = Command::new(PROGRAM);
-            command.args([
-                "mount",
-                "--hard",
-                "--kill-on-lost-lock",
-                "--root-squash",
-                "--trust-clock",
-                "--volume",
-            ]);
-            command.arg(cluster.volume_file()).arg(cluster.dir.join(format!("mnt/{mount}")));
-            cluster.start(Node::Client(mount), &mut command);
+            cluster.mount_again(
+                mount,
+                command.args(["mount", "--hard", "--kill-on-lost-lock", "--root-squash"]),
+            );
         }
         cluster
+    }
+
+    /// Replaces a mount by one that cannot try its kernel, and so takes that for an old one.
+    pub(crate) fn mount_as_on_an_old_kernel(&self, mount: usize) {
+        self.mount_again(mount, Command::new(PROGRAM).arg("mount").env("TMPDIR", self.dir.join("missing")));
+    }
+
+    fn mount_again(&self, mount: usize, command: &mut Command) {
+        self.signal(Node::Client(mount), Signal::TERM);
+        eventually("the mount ends", || self.pid(Node::Client(mount)).is_none());
+        command
+            .args(["--trust-clock", "--volume"])
+            .arg(self.volume_file())
+            .arg(self.dir.join(format!("mnt/{mount}")));
+        self.start(Node::Client(mount), command);
     }
 
     /// A folder and an address, with nothing running yet.

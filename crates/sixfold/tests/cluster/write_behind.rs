@@ -8,6 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use sixfold_protocol::{InodeId, SetId};
 
 use crate::support::{Cluster, Node, eventually, noise, sixfold};
 
@@ -80,6 +81,13 @@ fn only_plain_writes_to_a_file_of_ones_own_return_early() {
     thread::sleep(sixfold_protocol::timing::COVER_USED_FOR);
     (0..2000).for_each(|_| shared.write_all(b"more").unwrap());
     assert!(!returns_early(&cluster, &shared));
+}
+
+#[test]
+fn no_write_returns_early_on_a_kernel_that_keeps_syncfs_from_the_mount() {
+    let cluster = cluster();
+    cluster.mount_as_on_an_old_kernel(0);
+    assert!(!returns_early(&cluster, &warm_file(&cluster.path(0, "frame"), 0).0));
 }
 
 #[test]
@@ -227,6 +235,31 @@ fn a_rename_saves_the_stores_into_its_file() {
     cluster.kill([Node::Client(0)]);
     drop((mapping, mapped));
     assert!(fs::read(cluster.path(1, "published")).unwrap() == stored);
+}
+
+#[test]
+fn one_sets_outage_holds_up_only_the_renames_and_unlocks_of_its_writer() {
+    let cluster = Cluster::up("--sets 2");
+    let set_of = |name: &String| InodeId(fs::metadata(cluster.path(0, name)).unwrap().ino()).set();
+    let folder_in = |set| {
+        let make = |name: &String| fs::create_dir_all(cluster.path(0, name)).unwrap();
+        (0..200).map(|it| format!("{set}-{it}")).inspect(make).find(|it| set_of(it) == SetId(set)).unwrap()
+    };
+    let [sound, failing] = [0, 1].map(|set| cluster.path(0, &folder_in(set)));
+    sixfold("policy --write-behind on {}", &[&failing]).succeeded();
+    let guard = File::create(sound.join("draft")).unwrap();
+    guard.lock().unwrap();
+    let (mut file, data) = warm_file(&failing.join("frame"), 0);
+    file.sync_all().unwrap();
+    [10, 11].into_iter().for_each(|server| cluster.pause(Node::Server(server)));
+    // A busy machine may have let the run end by now.
+    let is_early = file.write_all(b"early").is_ok();
+    let rename = || fs::rename(sound.join("draft"), sound.join("final"));
+    assert!(!is_early || rename().is_err());
+    thread::scope(|scope| scope.spawn(|| guard.unlock().and_then(|()| rename())).join().unwrap()).unwrap();
+    [10, 11].into_iter().for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    eventually("the writes are saved", || file.sync_all().is_ok());
+    assert!(!is_early || file.metadata().unwrap().size() == data.len() as u64 + 5);
 }
 
 #[test]

@@ -90,11 +90,25 @@ fn a_syncfs_on_roots_mount_waits_until_stores_are_saved() {
         return;
     }
     let (cluster, here, _) = shared_file(b"old");
-    let mut page = map(&here);
+    check_that_syncfs_waits(&cluster, &here);
+}
+
+#[test]
+#[ignore = "known issue: early-syncfs"]
+fn a_syncfs_on_an_old_kernel_waits_until_stores_are_saved() {
+    let cluster = Cluster::up("--sets 1");
+    cluster.mount_as_on_an_old_kernel(0);
+    let file = File::create_new(cluster.path(0, "file")).unwrap();
+    file.set_len(1).unwrap();
+    check_that_syncfs_waits(&cluster, &file);
+}
+
+fn check_that_syncfs_waits(cluster: &Cluster, here: &File) {
+    let mut page = map(here);
     page[0] = b'x';
     cluster.pause(Node::Client(0));
     thread::scope(|scope| {
-        let sync = scope.spawn(|| rustix::fs::syncfs(&here).unwrap());
+        let sync = scope.spawn(|| rustix::fs::syncfs(here).unwrap());
         thread::sleep(Duration::from_secs(2));
         let has_waited = !sync.is_finished();
         cluster.signal(Node::Client(0), Signal::CONT);

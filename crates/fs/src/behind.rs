@@ -4,7 +4,6 @@
 //! that can never save is among the [`Losses`].
 
 mod losses;
-mod readers;
 mod run;
 mod saver;
 

@@ -36,7 +36,9 @@ use crate::file_locks::FileLocks;
 use crate::identity::Identity;
 use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
-use crate::ops::{Allocate, ContestPageLease, Op, Operation, Output, Pass, Request, SetAttrs, Stat};
+use crate::ops::{
+    Allocate, ContestPageLease, Op, Operation, Output, Pass, RecallPageLease, Request, SetAttrs, Stat,
+};
 use crate::retries::Retries;
 use crate::sequences::Sequences;
 use crate::transaction::{self, Coordinator, Errand, FarVotes};
@@ -286,8 +288,10 @@ impl Client {
                 }
                 Err(Error::Conflict(Conflict::Forgotten(_))) => retries.next(self, inode).await?,
                 Err(Error::Conflict(Conflict::PageLease)) => {
-                    if !self.is_read_only() && self.is_writable(inode.set()) {
-                        // The next try finds out what has come of this.
+                    // The next try finds out what has come of this.
+                    if self.is_read_only() {
+                        _ = Box::pin(self.apply_once(inode, RecallPageLease)).await;
+                    } else {
                         Box::pin(self.lapse_locks_if_split(inode)).await;
                         _ = Box::pin(self.apply_once(inode, ContestPageLease)).await;
                     }
@@ -298,11 +302,8 @@ impl Client {
                     }
                     retries.next(self, inode).await?;
                 }
-                Err(Error::Conflict(Conflict::UnsavedWrites(lease)))
-                    if request.passed_lease != Some(lease) =>
-                {
-                    request.passed_lease =
-                        Box::pin(self.outwait_write_lease(inode, lease, &mut waited)).await?;
+                Err(Error::Conflict(Conflict::Unsaved(lease))) if request.passed_lease != Some(lease) => {
+                    request.passed_lease = Box::pin(self.outwait_lease(inode, lease, &mut waited)).await?;
                 }
                 Err(Error::Log(lack @ (LogError::Full(set) | LogError::Reclaiming(set)))) => {
                     let is_coming =

@@ -98,8 +98,8 @@ pub enum Conflict {
     FileLock(Box<FileLock>),
     /// Another client's page lease has lapsed, or is slow to come back.
     PageLease,
-    /// Another client has this write lease, and the set cannot take its writes.
-    UnsavedWrites(sixfold_protocol::metadata::AdvisoryLockId),
+    /// Another client has this page lease, and the set cannot take what that keeps back.
+    Unsaved(sixfold_protocol::metadata::AdvisoryLockId),
     /// This write may have run, but the inode no longer has its reply.
     Forgotten(OpId),
     /// The driver has given the call up, for the other of its mount and its home to go on.

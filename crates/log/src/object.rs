@@ -164,12 +164,6 @@ impl<'a, S: StateMachine> Object<'a, S> {
         !self.sessions.is_read_only(set, self.now)
     }
 
-    /// Whether a set has been short of servers for longer than a write waits.
-    pub fn refuses_writes(&self, set: SetId) -> bool {
-        let mode = sixfold_protocol::message::Mode::Exclusive;
-        !self.is_writable(set) && self.sessions.outage(set, mode, Instant(0), self.now).is_some()
-    }
-
     /// Whether a wait for a set, which began at `since`, has outlasted `timeout`.
     pub fn is_overdue(&self, timeout: Timeout, set: SetId, since: Instant) -> bool {
         self.sessions.is_overdue(timeout, set, since, self.now)

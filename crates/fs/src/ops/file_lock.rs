@@ -43,7 +43,10 @@ impl Op {
                 is_programs(bytes, true) && AdvisoryLockId { serial: *serial, ..*token }.is_readers()
             }
             Self::ContestFileLock(ContestFileLock(lock)) => is_shared(lock),
-            Self::WithdrawFileLock(_) | Self::RevokeFileLocks(_) | Self::FindToken(_) => true,
+            Self::WithdrawFileLock(_)
+            | Self::RevokeFileLocks(_)
+            | Self::FindToken(_)
+            | Self::RecallPageLease(_) => true,
             _ => false,
         }
     }

@@ -90,7 +90,7 @@ impl Op {
 /// log entry that ends the lease, before the holder can take another.
 ///
 /// `since` keeps when the operation was first held up. A client that `may_write` can end a lease that has lapsed.
-/// It may have [`passed`](super::Request::passed_lease) a write lease.
+/// It may have [`passed`](super::Request::passed_lease) one.
 pub(super) fn wait_for_pages(
     inode: &mut Object<InodeState>,
     op: &Op,
@@ -109,25 +109,21 @@ pub(super) fn wait_for_pages(
     let is_write = op.properties().is_write;
     let is_rival = |holder: &PageHolder| holder.token.client != caller || op.ends_write_lease();
     let Some(holder) = holder.filter(is_rival) else { return Ok(()) };
-    // The holder may have answered writes that it cannot save. Only the servers can tell the caller whether it still counts.
-    if meets_writes && !is_write && !holder.has_lapsed && !inode.is_writable(set) {
-        return if passed == Some(holder.token) {
-            Ok(())
-        } else {
-            refuse(Conflict::UnsavedWrites(holder.token))
-        };
-    }
-    // Nothing can be saved or ended, so the read gets what is committed. That has every acknowledged store.
-    let cannot_end = match holder {
+    // Such a read gets what is committed, since the holder is as good as dead.
+    let is_passed = match holder {
         PageHolder { has_lapsed: true, .. } => !inode.is_writable(set) || !may_write,
-        _ => inode.refuses_writes(set),
+        _ => passed == Some(holder.token),
     };
-    if !is_write && unless_planted!(cannot_end, "pages-read-past-a-lease", true) {
+    if !is_write && unless_planted!(is_passed, "pages-read-past-a-lease", true) {
         return Ok(());
     }
     if !holder.is_recalled {
         inode.with_notes(|state| state.page_holder = Some(PageHolder { is_recalled: true, ..holder }));
         inode.wake(holder.token.key());
+    }
+    // Nothing can be saved or ended. Only the servers can tell the caller whether the holder still counts.
+    if !is_write && !inode.is_writable(set) {
+        return refuse(Conflict::Unsaved(holder.token));
     }
     if holder.has_lapsed || inode.is_overdue(INTENT_PATIENCE, set, *since.get_or_insert(inode.now())) {
         return refuse(Conflict::PageLease);
@@ -201,7 +197,7 @@ pub struct AwaitPageRecall(pub AdvisoryLockId);
 
 impl Operation for AwaitPageRecall {
     type Output = bool;
-    // A client that cannot write leaves its recall only as a note at the home.
+    // A recall is first only a note at the home.
     const PROPERTIES: Properties = Properties { may_park: true, prefers_home: true, ..Properties::READ };
 
     fn validate(&self, sender: Sender) -> Checked {
@@ -217,15 +213,32 @@ impl Operation for AwaitPageRecall {
     }
 }
 
-/// Ends a lease that has lapsed, and breaks its seal. For any other it stores the recall, so that whichever client
-/// leads next knows of it.
+/// Stores a recall of the lease, so that whichever client leads next knows of it. A read-only client may ask for this.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct RecallPageLease;
+
+impl Operation for RecallPageLease {
+    type Output = ();
+    // A client that misses the file's home is the one whose recall the holder does not hear.
+    const PROPERTIES: Properties =
+        Properties { tries_any_home: true, waits_for_room: true, ..Properties::IDEMPOTENT_WRITE };
+    no_limits!();
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        if let Some(holder) = inode.state().page_holder {
+            inode.state_mut().page_holder = Some(PageHolder { is_recalled: true, ..holder });
+        }
+        Ok(())
+    }
+}
+
+/// Ends a lease that has lapsed, and breaks its seal. Any other is [recalled](RecallPageLease).
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ContestPageLease;
 
 impl Operation for ContestPageLease {
     type Output = ();
-    const PROPERTIES: Properties =
-        Properties { concerns: Flags::PAGES, waits_for_room: true, ..Properties::IDEMPOTENT_WRITE };
+    const PROPERTIES: Properties = Properties { concerns: Flags::PAGES, ..RecallPageLease::PROPERTIES };
     no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<()> {
@@ -241,10 +254,9 @@ impl Operation for ContestPageLease {
             if let Some(at) = whole_seal {
                 inode.overwrite(at, Bytes::from_static(&[0]));
             }
-        } else {
-            inode.state_mut().page_holder = Some(PageHolder { is_recalled: true, ..holder });
+            return Ok(());
         }
-        Ok(())
+        RecallPageLease.apply(inode)
     }
 }
 

@@ -52,7 +52,7 @@ pub struct Request {
     /// The client can write. So it can end a lapsed page lease or pause a directory, and would rather hear
     /// [`Conflict::Busy`] than have a `stat` wait again and again.
     pub may_pause: bool,
-    /// A read goes past this write lease while its set cannot write, since the holder has fallen silent or has given it up.
+    /// A read goes past this page lease while its set cannot write, since the holder has fallen silent or has given it up.
     pub passed_lease: Option<AdvisoryLockId>,
     /// For a mount's change of a file's contents.
     pub pass: Option<Pass>,

@@ -254,7 +254,7 @@ impl Mount {
         self.forget_idle_pages(node);
     }
 
-    /// Shared pages may have been read past another machine's lease in an outage. That machine would never send them a notice,
+    /// Shared pages may have been read past a silent machine's lease in an outage. That machine would never send them a notice,
     /// so this recalls its lease as soon as the set can write.
     pub(super) async fn recall_passed_lease(self: Arc<Self>, node: INodeNo) {
         let (inode, mut pause) = (self.nodes.inode(node), RECALLS_EVERY.start);

@@ -197,7 +197,7 @@ fn a_page_that_was_read_in_an_outage_shows_another_machines_later_stores() {
         studio.stage.pass(Duration::from_secs(seconds) / 2);
         studio.stage.start_servers(0..2);
         let loaded = succeed(studio.stage.finish(load));
-        assert!(loaded == 1 || seconds > 5, "a short outage has hidden a store");
+        assert_eq!(loaded, 1, "an outage has hidden a store");
         studio.stage.pass(Duration::from_secs(10));
         studio.on(0, async |it| it.kernel.touch(0, |_| 2).await);
         assert_eq!(studio.on(1, async |it| it.kernel.touch(0, |byte| byte).await), 2, "the page is stale");

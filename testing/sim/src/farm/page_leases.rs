@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::ops::{Read, ReadPages, WriteBack};
 use sixfold_fs::{Client, Error, Locking, PageLease, Result};
@@ -170,16 +171,51 @@ fn a_seal_is_broken_unless_its_lease_is_given_back() {
     });
 }
 
-#[test]
-fn a_set_that_can_only_be_read_gives_what_is_committed() {
+/// Gives what a read finds after two servers have stopped, beside a holder that does `work` with its lease.
+fn read_with_two_down<F: Future<Output = ()> + Send + 'static>(
+    is_holder_dead: bool,
+    work: impl FnOnce(PageLease) -> F,
+) -> Result<Bytes> {
     let mut farm = Farm::new(0);
     let (file, [holder, reader]) = (farm.make_file(), farm.mounts(2).try_into().unwrap());
-    let _lease = take(&mut farm, holder, file);
+    let lease = take(&mut farm, holder, file);
+    farm.start(holder, |_| work(lease));
     farm.pass(SECOND);
     for server in [1, 2] {
         farm.world.stop((home_of(file) + server) % SET_SIZE, Stop::Crash);
     }
-    assert_eq!(read(&mut farm, reader, file).0, "old");
+    if is_holder_dead {
+        farm.world.stop(holder, Stop::PowerCut);
+    }
+    farm.answer(reader, async move |client| client.read(file, 0, 100).await)
+}
+
+#[test]
+fn a_set_that_can_only_be_read_gives_what_is_committed_unless_a_live_holder_has_stores() {
+    let has_none = async |lease: PageLease| lease.recalled().then(|()| lease.give_back()).await;
+    let has_stores = async |lease: PageLease| {
+        lease.recalled().await;
+        while save(&lease, "new").await.is_err() {}
+    };
+    assert_eq!(read_with_two_down(false, has_none).unwrap(), "old");
+    assert_eq!(read_with_two_down(true, has_stores).unwrap(), "old");
+    assert!(read_with_two_down(false, has_stores).is_err());
+}
+
+#[test]
+fn a_reader_that_misses_the_home_recalls_the_lease_although_it_cannot_write() {
+    on_cases(12, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, holder) = (farm.make_file(), farm.mount());
+        let reader = if seed % 2 == 0 { farm.world.add_read_only_node() } else { farm.mount() };
+        read(&mut farm, reader, file);
+        store(&mut farm, holder, file, Duration::ZERO);
+        let missed = (0..=seed as usize % 2).map(|server| (reader, (home_of(file) + server) % SET_SIZE));
+        farm.world.network.block(&super::both_ways(missed));
+        farm.pass(3 * SECOND);
+        let (seen, took) = read(&mut farm, reader, file);
+        if seen == "new" && took < 3 * SECOND { Ok(()) } else { Err(format!("{seen:?} after {took:?}")) }
+    });
 }
 
 #[test]

@@ -1,6 +1,6 @@
-//! A read that meets a write lease in a set that cannot write. Nobody can save the holder's writes then, or let its lease lapse.
+//! A read that meets an exclusive page lease in a set that cannot write. Nobody can save the holder's stores or writes then, or let its lease lapse.
 //!
-//! So the read fails, and misses nothing. But it goes on once the holder is as good as dead, or has said that it keeps no writes.
+//! So the read fails, and misses nothing. But it goes on once the holder is as good as dead, or has said that it keeps none.
 
 use std::time::Duration;
 
@@ -9,14 +9,15 @@ use sixfold_protocol::query::Inspected;
 use sixfold_protocol::timing::{GIVE_UP_AFTER, OPEN_REF_LEASE};
 use sixfold_protocol::{InodeId, READ_QUORUM, unless_planted};
 
+use crate::ops::RecallPageLease;
 use crate::{Client, HardWait, LogError, Result};
 
-/// By then the servers have found a holder silent that has died with the outage, and an idle one has given its lease up.
-const WAIT_MAX: Duration = OPEN_REF_LEASE.saturating_add(Duration::from_secs(1));
+/// By then the servers have found a holder silent that has died with the outage, and one with nothing to save has given its lease up.
+const WAIT_MAX: Duration = OPEN_REF_LEASE.saturating_add(Duration::from_secs(3));
 
 impl Client {
     /// Gives the lease if a read may pass it. Otherwise it rests before the next try, or fails once the read has `waited` for long enough.
-    pub(crate) async fn outwait_write_lease(
+    pub(crate) async fn outwait_lease(
         &self,
         inode: InodeId,
         lease: AdvisoryLockId,
@@ -27,8 +28,12 @@ impl Client {
             |view: &&Inspected| view.missed.as_ref().is_some_and(|it| it.contains(&lease.client));
         let is_over = views.iter().any(|view| view.given_up.contains(&lease))
             || views.iter().filter(has_missed).count() >= READ_QUORUM;
-        if unless_planted!(is_over, "behind-read-past-a-live-writer", true) {
+        if unless_planted!(is_over, "pages-read-past-a-live-holder", true) {
             return Ok(Some(lease));
+        }
+        if self.is_writable(inode.set()) {
+            // Only that leader lacks servers, and the holder may be listening at another.
+            _ = self.apply_once(inode, RecallPageLease).await;
         }
         HardWait::meet_outage();
         if HardWait::is_over() || *waited >= WAIT_MAX && !HardWait::goes_on() {

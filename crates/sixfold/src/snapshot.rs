@@ -35,7 +35,11 @@ pub(crate) enum Command {
     /// Delete a snapshot, and free what only it holds.
     Delete {
         /// The snapshot.
-        name: String,
+        #[arg(required_unless_present = "stranded")]
+        name: Option<String>,
+        /// Delete what is left of the snapshots that set 0 lost when it went back in time.
+        #[arg(long, conflicts_with = "name")]
+        stranded: bool,
         #[command(flatten)]
         access: access::Args,
     },
@@ -84,7 +88,8 @@ fn interval(text: &str) -> Result<Duration> {
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { name, access } => on(&access, |client| create(client, name)),
-        Command::Delete { name, access } => on(&access, |client| delete(client, name)),
+        Command::Delete { name: Some(name), access, .. } => on(&access, |client| delete(client, name)),
+        Command::Delete { name: None, access, .. } => on(&access, delete_stranded),
         Command::List(Inquiry { access, json }) => {
             let connection = connect(&access)?;
             let listing = list(connection.client().clone(), connection.volume().has_snapshot_schedule());
@@ -149,6 +154,21 @@ async fn delete(client: Client, name: String) -> Result<()> {
     Ok(())
 }
 
+async fn delete_stranded(client: Client) -> Result<()> {
+    let stranded = snapshots::catalog(&client).await?.stranded;
+    snapshots::delete(&client, stranded.iter().copied().collect()).await?;
+    say(format_args!("Deleted {} stranded snapshots.", stranded.len()));
+    Ok(())
+}
+
+pub(crate) fn describe_stranded(count: usize) -> String {
+    format!(
+        "{count} snapshots are stranded, since set 0 has gone back to before them. The servers delete no snapshot until it \
+         has its right folders back, or you run {}",
+        command("snapshot delete --stranded")
+    )
+}
+
 async fn schedule(client: Client, interval: Duration) -> Result<()> {
     let catalog = snapshots::set_interval(&client, interval).await?;
     // The servers of a volume that has never had a snapshot do not look at the catalog.
@@ -163,6 +183,7 @@ async fn schedule(client: Client, interval: Duration) -> Result<()> {
 struct Listing {
     schedule_minutes: Schedule,
     snapshots: Vec<Line>,
+    stranded: usize,
 }
 
 #[derive(Serialize)]
@@ -182,6 +203,7 @@ async fn list(client: Client, has_schedule: bool) -> Result<Listing> {
     let mut listing = Listing {
         schedule_minutes: Schedule(catalog.interval(has_schedule).map(|it| it.as_secs() / 60)),
         snapshots: Vec::new(),
+        stranded: catalog.stranded.len(),
     };
     for Snapshot { era, name, taken_at, is_scheduled } in catalog.snapshots {
         let own_bytes = snapshots::own_bytes(&client, era).await;
@@ -323,6 +345,9 @@ impl fmt::Display for Listing {
                     own_bytes.map_or("?".into(), size)
                 )?;
             }
+        }
+        if self.stranded > 0 {
+            writeln!(f, "{}.", describe_stranded(self.stranded))?;
         }
         self.schedule_minutes.fmt(f)
     }

@@ -13,7 +13,7 @@ use crate::ops::RecallPageLease;
 use crate::{Client, HardWait, LogError, Result};
 
 /// By then the servers have found a holder silent that has died with the outage, and one with nothing to save has given its lease up.
-const WAIT_MAX: Duration = OPEN_REF_LEASE.saturating_add(Duration::from_secs(3));
+const WAIT_MAX: Duration = OPEN_REF_LEASE.saturating_add(Duration::from_secs(2));
 
 impl Client {
     /// Gives the lease if a read may pass it. Otherwise it rests before the next try, or fails once the read has `waited` for long enough.

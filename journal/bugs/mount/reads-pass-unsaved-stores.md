@@ -6,7 +6,7 @@
 
 **Cause.** After 5 s of an outage a read passed any exclusive lease, so that the file stayed readable. It did not even recall that. Writes that were answered early were missed in the same way.
 
-**Fix.** The read recalls the lease, and asks the servers about its holder. It goes on once the holder has given the lease up, which one with nothing to save does after 5 s, or once four servers find it silent. Otherwise it fails after 10 s, or waits on a `hard` mount.
+**Fix.** The read recalls the lease, and asks the servers about its holder. It goes on once the holder has given the lease up, which one with nothing to save does after 5 s, or once four servers find it silent. Otherwise it fails within 10 s, or waits on a `hard` mount.
 
 **Cost.** By reasoning: such a file cannot be read until the outage ends, and a fault in it gets `SIGBUS` after 60 s. A holder whose lease is recalled in an outage cannot take it again until then.
 

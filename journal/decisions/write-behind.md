@@ -17,7 +17,7 @@ Each `write` is a commit. A 2K EXR with scanline compression is 1,501 writes, an
 
 ## What the lease costs
 
-FIGURES
+Each run costs two more log entries, and its first early write waits for one of them.
 
 The lease could ride on the first and the last piece. But the repeat of a last piece that has landed could then meet a rival's lease, and be taken for a loss. So it has entries of its own, and no `close` waits for the second.
 

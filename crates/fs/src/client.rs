@@ -272,7 +272,7 @@ impl Client {
     /// way. That wait is here and not in the inode's queue, so that it holds no lock and outlasts a forwarded request.
     pub(crate) async fn send(&self, inode: InodeId, mut request: Request) -> Result<Output> {
         let (mut waited, mut retries, mut last_blocker) = (Duration::ZERO, Retries::default(), None);
-        let mut saved_at = None;
+        let (mut saved_at, began) = (None, self.now());
         loop {
             match self.send_once(inode, request.clone()).await {
                 Err(Error::Conflict(Conflict::Blocked(intent))) => {
@@ -303,7 +303,7 @@ impl Client {
                     retries.next(self, inode).await?;
                 }
                 Err(Error::Conflict(Conflict::Unsaved(lease))) if request.passed_lease != Some(lease) => {
-                    request.passed_lease = Box::pin(self.outwait_lease(inode, lease, &mut waited)).await?;
+                    request.passed_lease = Box::pin(self.outwait_lease(inode, lease, began)).await?;
                 }
                 Err(Error::Log(lack @ (LogError::Full(set) | LogError::Reclaiming(set)))) => {
                     let is_coming =

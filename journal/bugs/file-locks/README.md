@@ -55,6 +55,7 @@
 - [Unlocking one range in an outage gave the others away](slow-unlock-loses-other-ranges.md)
 - [A paused machine's SQLite journal undid another machine's commits](stale-rollback-journal.md)
 - [After one lost lock, stores under later locks were lost too](stores-under-a-new-lock.md)
+- [An unlock succeeded although the writes that it guarded were lost](unlock-hides-lost-writes.md)
 - [An exit or a downgrade freed a lock before its stores were saved](unlock-in-an-outage-hides-unsaved-stores.md)
 - [A worker that the mount could not trace stored over the next holder](untraced-heir.md)
 - [A worker's store was refused, and its `msync` returned 0](worker-not-told.md)

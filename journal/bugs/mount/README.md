@@ -7,6 +7,7 @@
 - [Binds that outlast their mount point, or their file's name](binds.md)
 - [A truncation that was under way could be seen on one machine, and then missed on another](cut-seen-then-missed.md)
 - [A read on a dead mount got `EPERM`](dead-mount-says-not-permitted.md)
+- [Before Linux 6.18, `syncfs` saved neither writes nor stores](early-syncfs.md)
 - [What an attempt to break the fence found](gaps-in-the-fence.md)
 - [A mount whose large packets vanish keeps its page lease](jammed-holder-keeps-its-lease.md)
 - [A killed mount never ended](killed-mount-never-ends.md)
@@ -39,10 +40,12 @@
 - [A long copy within a file waited for its own cover](copy-within-a-file-hangs-it-for-good.md)
 - [Hidden writes from mappings deadlocked two machines](covers-wait-for-each-other.md)
 - [A writer that was cut off overwrote a running program](cut-off-writer-overwrites-a-running-program.md)
+- [A reader that missed a file's home never recalled another machine's mapping](cut-reader-never-recalls-a-mapping.md)
 - [Another machine's truncation zeroed bytes that were already in a pipe](cut-zeroes-a-pipe.md)
 - [One `stat` in a deep tree froze a whole mount](deep-folder-freezes-mount.md)
 - [A working directory kept its old parent if the new path was hard to walk](deep-move.md)
 - [`rm ../x` deleted the old parent's file, long after a short outage](dot-dot-stays-at-the-old-parent.md)
+- [One set's unsaved writes stopped every rename and unlock of their mount](down-set-holds-renames-and-unlocks.md)
 - [`chown(-1, -1)` kept the set-id bits](empty-chown.md)
 - [A change that failed and landed stayed unseen on its own machine](failed-change-leaves-old-copies.md)
 - [A failed asynchronous write truncated its file](failed-write-truncates.md)
@@ -86,15 +89,20 @@
 - [`munmap` in an outage dropped its stores](munmap-in-an-outage.md)
 - [`munmap` returned before its stores were committed](munmap-returns-before-the-commit.md)
 - [Workarounds that dropped live names](names-in-use.md)
+- [A set that filled up lost writes that had returned](nearly-full-set-answers-early.md)
 - [Appends stalled for seconds whenever a shared log was new](new-log-stalls-appenders.md)
+- [NFS's `COMMIT` vouched for writes that were lost](nfs-commit-hides-lost-writes.md)
 - [A false `EPERM` after `chmod -t`](no-longer-sticky.md)
 - [Stopping an old mount unmounted the new one](old-mount-unmounts-new.md)
+- [A cut of one second hid and destroyed writes that had returned](one-second-cut-hides-writes.md)
 - [An overlay copied a directory's old time](overlay-copies-an-old-time.md)
 - [Page-ins and writes were overtaken by one page lease after another](overtaken-behind-a-lease.md)
 - [A mount took its own exchange for another machine's move](own-exchange-is-followed.md)
 - [A hidden caller's `fchmod` was refused after a write had dropped a set-id bit](own-write-drops-set-id.md)
 - [A check went by an old mode, and a `chmod` stalled a shared log](permissions-by-timer.md)
 - [The guard against misplaced appends refused ordinary writes](plain-writes-refused.md)
+- [Turning write-behind off destroyed writes that had returned](policy-off-loses-writes.md)
+- [What was made while write-behind was turned off kept it](policy-off-misses-new-files.md)
 - [A prefetch and an `execve` could deadlock the mount](prefetch-and-exec.md)
 - [One program's prefetch stalled the whole mount](prefetch-flood.md)
 - [A prefetch of a file that was open only to write hung the whole mount](prefetch-of-a-write-only-file.md)
@@ -109,6 +117,7 @@
 - [Bytes that `read` put into a shared mapping were lost](read-into-mapping.md)
 - [Readers starved the truncation of a large sparse file](readers-starve-truncation.md)
 - [Reading /proc could deadlock the mount](reading-proc-deadlocks.md)
+- [With two servers down, reads missed another machine's stores](reads-pass-unsaved-stores.md)
 - [A mount without privilege stopped following a file that had been renamed](refresher-lost-the-path.md)
 - [An append through `fdopen` got `EINTR`, and `stdio` dropped its buffer](refused-append.md)
 - [The rest of a long write was refused, and landed all the same](refused-rest-of-a-write-lands.md)
@@ -140,6 +149,7 @@
 - [A write-only open gave the kernel an old size](stale-size-at-open.md)
 - [A `stat` beside a mapped store zeroed an append](stat-zeroes-an-append.md)
 - [`statfs` succeeded with zeroes in an outage](statfs-in-an-outage.md)
+- [A mount that was stopped dropped its last writes](stopped-mount-drops-writes.md)
 - [A fault failed beside a truncation and an append](store-beside-a-cut.md)
 - [The mount of a subfolder did not wait for its set](subfolder-mount-gives-up-at-boot.md)
 - [`stat` left out stores that `read` showed](tar-archives-mapped-file-as-a-hole.md)

@@ -41,7 +41,7 @@ impl Operation for Stat {
     }
 
     fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Attrs> {
-        let state = view.state()?;
+        let state = view.state().filter(|it| !it.may_lack_writes())?;
         let attrs = state.attrs().filter(|_| !state.edits().any(Edit::changes_stat))?;
         Some(Attrs { is_leased: state.page_holder.is_some(), ..attrs.shown() })
     }
@@ -71,7 +71,7 @@ impl Operation for StatToRead {
     }
 
     fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Attrs> {
-        view.state()?.attrs().map(Attrs::shown)
+        view.state().filter(|it| !it.may_lack_writes())?.attrs().map(Attrs::shown)
     }
 }
 
@@ -96,7 +96,7 @@ impl Operation for StatSettled {
     }
 
     fn read_at_once(&self, view: &CommittedView<InodeState>, _: &Identity) -> Option<Attrs> {
-        view.settled_state()?.attrs().map(Attrs::shown)
+        view.settled_state().filter(|it| !it.may_lack_writes())?.attrs().map(Attrs::shown)
     }
 }
 
@@ -497,9 +497,7 @@ fn store_contents(inode: &mut View, attrs: Attrs, size: u64) -> Attrs {
     if let Some(before) = inode.state().attrs().filter(|before| before.stripes != stripes) {
         inode.note_stripes(&before, stripes);
     }
-    if attrs.writes_behind {
-        inode.state_mut().scribe.note(client);
-    }
+    inode.state_mut().scribe.note(client);
     let own = inode.state().extender.filter(|it| it.client == client);
     inode.state_mut().extender = if size > attrs.size { Some(Extender { client }) } else { own };
     inode.store_attrs(Attrs { size, stripes, mtime, revision, ..attrs })

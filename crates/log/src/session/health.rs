@@ -26,8 +26,10 @@ pub enum Growth {
     Data,
     /// So much new data that it can wait for a server's drives, and leave its flash to small writes.
     Stream,
-    /// Something small that programs need in order to get on with other sets, or to clean up, or stores that a mapping
-    /// has taken. It may use a part of the servers' reserve.
+    /// New data that is answered before it is saved, and so must still fit when others have gone on writing.
+    Early,
+    /// Something small that programs need in order to get on with other sets, or to clean up, or stores and writes that a
+    /// mount has taken. It may use a part of the servers' reserve.
     Slight,
 }
 

@@ -5,8 +5,10 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::thread;
+use std::time::Duration;
 
 use rustix::process::Signal;
+use sixfold_protocol::{InodeId, SetId};
 
 use crate::support::{Cluster, Node, eventually, noise, sixfold};
 
@@ -82,6 +84,13 @@ fn only_plain_writes_to_a_file_of_ones_own_return_early() {
 }
 
 #[test]
+fn no_write_returns_early_on_a_kernel_that_keeps_syncfs_from_the_mount() {
+    let cluster = cluster();
+    cluster.mount_as_on_an_old_kernel(0);
+    assert!(!returns_early(&cluster, &warm_file(&cluster.path(0, "frame"), 0).0));
+}
+
+#[test]
 fn every_way_of_looking_on_either_machine_sees_each_write_that_has_returned() {
     let cluster = cluster();
     for (index, mount) in (0..6).flat_map(|way| [(way, 0), (way, 1)]) {
@@ -113,7 +122,7 @@ fn every_way_of_looking_on_either_machine_sees_each_write_that_has_returned() {
 fn a_killed_mount_leaves_a_prefix_and_all_that_was_synced_renamed_or_unlocked() {
     let cluster = cluster();
     let lock = || File::create(cluster.path(0, "lock")).unwrap();
-    for way in ["nothing", "fsync", "close", "rename", "unlock"] {
+    for way in ["nothing", "fsync", "close", "rename", "unlock", "syncfs"] {
         let guard = lock();
         guard.lock().unwrap();
         let (file, data) = warm_file(&cluster.path(0, way), 0);
@@ -123,6 +132,7 @@ fn a_killed_mount_leaves_a_prefix_and_all_that_was_synced_renamed_or_unlocked() 
             "close" => drop(file.try_clone().unwrap()),
             "rename" => fs::rename(cluster.path(0, way), cluster.path(0, name)).unwrap(),
             "unlock" => guard.unlock().unwrap(),
+            "syncfs" => rustix::fs::syncfs(&guard).unwrap(),
             _ => {}
         }
         cluster.kill([Node::Client(0)]);
@@ -165,6 +175,91 @@ fn a_paused_mount_reports_what_it_has_lost_and_overwrites_nothing() {
         !was_saved
     });
     assert!(has_lost);
+}
+
+#[test]
+fn a_loss_fails_the_unlock_that_guards_it_and_an_fsync_after_the_close() {
+    let cluster = cluster();
+    let guard = File::create(cluster.path(0, "lock")).unwrap();
+    guard.lock().unwrap();
+    // The pause must come before the timer, and a busy machine can miss that.
+    let lose = |round: &u32| {
+        let (mut file, data) = warm_file(&cluster.path(0, &round.to_string()), 0);
+        file.sync_all().and_then(|()| file.write_all(b"early")).unwrap();
+        cluster.pause(Node::Client(0));
+        let rival = File::options().write(true).open(cluster.path(1, &round.to_string())).unwrap();
+        let is_lost = rival.metadata().unwrap().size() == data.len() as u64;
+        rival.write_all_at(b"R", 0).unwrap();
+        cluster.signal(Node::Client(0), Signal::CONT);
+        is_lost
+    };
+    let path = cluster.path(0, &(0..10).find(lose).unwrap().to_string());
+    let errno = |outcome: std::io::Result<()>| outcome.err().and_then(|it| it.raw_os_error());
+    assert_eq!(errno(guard.unlock()), Some(libc::EIO));
+    guard.lock().and_then(|()| guard.unlock()).unwrap();
+    assert_eq!(errno(fs::rename(&path, cluster.path(0, "published"))), Some(libc::EIO));
+    let reopened = File::open(&path).unwrap();
+    assert_eq!(errno(reopened.sync_all()), Some(libc::EIO));
+    reopened.sync_all().unwrap();
+}
+
+#[test]
+fn a_mount_that_is_stopped_saves_every_write_that_has_returned() {
+    let cluster = cluster();
+    let files = [0, 1, 2, 3].map(|name| (name, warm_file(&cluster.path(0, &name.to_string()), 0)));
+    thread::scope(|scope| {
+        let writers = files.map(|(name, (mut file, data))| {
+            // The pauses keep the files small, however long the stop takes.
+            let mut write =
+                move || file.write_all(b"more").map(|()| thread::sleep(Duration::from_micros(50)));
+            scope.spawn(move || (name, data.len() + 4 * (0..).take_while(|_| write().is_ok()).count()))
+        });
+        cluster.signal(Node::Client(0), Signal::TERM);
+        for (name, returned) in writers.map(|writer| writer.join().unwrap()) {
+            let size = fs::metadata(cluster.path(1, &name.to_string())).unwrap().size();
+            assert!(size >= returned as u64, "{size} bytes are left of {returned}");
+        }
+    });
+}
+
+#[test]
+fn a_rename_saves_the_stores_into_its_file() {
+    let cluster = cluster();
+    let (mapped, mut stored) = warm_file(&cluster.path(0, "draft"), 0);
+    // SAFETY: nothing else changes the file.
+    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&mapped).unwrap() };
+    for bytes in [&mut mapping[..], &mut stored[..]] {
+        bytes[..5].copy_from_slice(b"store");
+    }
+    fs::rename(cluster.path(0, "draft"), cluster.path(0, "published")).unwrap();
+    cluster.kill([Node::Client(0)]);
+    drop((mapping, mapped));
+    assert!(fs::read(cluster.path(1, "published")).unwrap() == stored);
+}
+
+#[test]
+fn one_sets_outage_holds_up_only_the_renames_and_unlocks_of_its_writer() {
+    let cluster = Cluster::up("--sets 2");
+    let set_of = |name: &String| InodeId(fs::metadata(cluster.path(0, name)).unwrap().ino()).set();
+    let folder_in = |set| {
+        let make = |name: &String| fs::create_dir_all(cluster.path(0, name)).unwrap();
+        (0..200).map(|it| format!("{set}-{it}")).inspect(make).find(|it| set_of(it) == SetId(set)).unwrap()
+    };
+    let [sound, failing] = [0, 1].map(|set| cluster.path(0, &folder_in(set)));
+    sixfold("policy --write-behind on {}", &[&failing]).succeeded();
+    let guard = File::create(sound.join("draft")).unwrap();
+    guard.lock().unwrap();
+    let (mut file, data) = warm_file(&failing.join("frame"), 0);
+    file.sync_all().unwrap();
+    [10, 11].into_iter().for_each(|server| cluster.pause(Node::Server(server)));
+    // A busy machine may have let the run end by now.
+    let is_early = file.write_all(b"early").is_ok();
+    let rename = || fs::rename(sound.join("draft"), sound.join("final"));
+    assert!(!is_early || rename().is_err());
+    thread::scope(|scope| scope.spawn(|| guard.unlock().and_then(|()| rename())).join().unwrap()).unwrap();
+    [10, 11].into_iter().for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    eventually("the writes are saved", || file.sync_all().is_ok());
+    assert!(!is_early || file.metadata().unwrap().size() == data.len() as u64 + 5);
 }
 
 #[test]

@@ -91,3 +91,13 @@ In the runs with a stolen server credential, the attacker's greetings no longer 
 | `packages.sh`, the scenarios' prelude, `a_long_read_ahead_gives_way_to_another_machines_writes` | They know `fuseblk` | As strict |
 | `an_append_gets_its_position_after_an_extension_that_its_mount_has_missed` | Its issue's name | No change |
 | The simulator's regressions | Six more seeds, and none removed | Stricter |
+
+## What the mount's tests have got back
+
+| What was weaker | Now |
+|---|---|
+| The histories made no call through a ring | `so_is_every_history_with_a_rings_writes` must pass. With a ring's reads too, it is an expected failure of `ring-tears`. A ring's `RWF_APPEND` is that of `ring-overwrites` |
+| A fault had three tries beside a lost lease | Beside a hole it has two again. Beside a truncation two still fail, which is an expected failure of `raise-behind-cut` |
+| Two tests accept `EINTR` or one `ESTALE` | Each already had a strict twin, as an expected failure of `racing-names-refused` |
+| The tests on real clocks run on quiet cores, since a `mkdir` once got `EINTR` | They still do. That is `old-path-is-interrupted`, whose test is expected to fail. [On crowded cores](histories-on-crowded-cores.md) it did not come again |
+| The test of forking mappers passes on the old keeper | `a_census_follows_a_chain_of_forks_to_its_end` has each process fork and exit just as it is visited, so one listing cannot pass it |

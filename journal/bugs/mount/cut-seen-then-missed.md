@@ -27,3 +27,10 @@ From files that were cut 30 to 55 times a second, senders made 14 to 43% fewer c
 - **An `open` in a turn asked the leader again.** That made it five times rarer for programs that open the file for each call, 7 rounds of 1,260 against 39 of 1,288, and did nothing for a file that stays open. It has gone.
 - **The exclusive lease for every truncation** was not built: a truncator that died would stop appends for 7 s.
 - **To withhold page-ins during a turn** was not built either: faults would wait for another machine's long write.
+
+## An abandoned turn
+
+A turn whose truncation has died or failed would keep the turnstile shut. A mount that can write now ends such a turn also if it has no hold, as after an outage: `the_turnstile_opens_again_after_an_abandoned_turn`.
+
+One with a read-only credential cannot, which is `dead-truncator-slows-readers`. It must not open the turnstile by a timer, since the truncation may only be paused. To let it end turns would let it starve every truncation.
+The cure would be a request that has the home end a turn after some seconds. That was not built.

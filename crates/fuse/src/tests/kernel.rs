@@ -327,7 +327,11 @@ impl SimKernel {
 
     /// A load that reads its page three times before it gives up (`filemap_fault`).
     pub(super) async fn fault(&self, offset: u64) -> Result<u8> {
-        for _ in 0..2 {
+        self.fault_with(3, offset).await
+    }
+
+    pub(super) async fn fault_with(&self, tries: u32, offset: u64) -> Result<u8> {
+        for _ in 1..tries {
             if let Ok(byte) = self.touch(offset, |byte| byte).await {
                 return Ok(byte);
             }

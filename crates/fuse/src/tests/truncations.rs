@@ -488,3 +488,26 @@ fn no_program_gives_the_kernel_the_size_of_a_closed_file() {
         assert_eq!(kernel.size(), 100);
     });
 }
+
+/// The stores come from a second thread, which can have a page-in that the first one's cut waits for.
+#[test]
+#[ignore = "known issue: raise-behind-cut"]
+fn a_mapping_has_an_extension_by_a_machine_with_two_threads_that_store() {
+    beside_a_mapper(&[libc::O_RDWR], async |Machine { index, kernel, .. }, mapper| {
+        let resizes = async {
+            for size in [100, 3001].repeat(8).into_iter().filter(|_| index == 0) {
+                kernel.set_attrs(resize(size)).await?;
+                assert!(mapper.kernel.size() >= size, "a load would fail");
+            }
+            Ok(())
+        };
+        let stores = async {
+            for _ in (0..400).filter(|_| index == 0) {
+                kernel.touch(0, |byte| !byte).await?;
+                kernel.wake().await;
+            }
+            Ok(())
+        };
+        futures::future::try_join(resizes, stores).await.map(drop)
+    });
+}

@@ -259,6 +259,14 @@ pub(crate) struct Caller {
     pub(crate) user: User,
 }
 
+/// What asynchronous callers do through `io_uring`.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub(crate) enum Rings {
+    Unused,
+    Write,
+    WriteAndRead,
+}
+
 impl Caller {
     /// Whether it reads and writes through `io_submit` or a ring.
     pub(crate) fn is_asynchronous(self) -> bool {

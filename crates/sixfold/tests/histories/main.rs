@@ -25,7 +25,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 use std::{env, fs};
 
-use crate::call::{Call, Outcome, Record};
+use crate::call::{Call, Outcome, Record, Rings};
 use crate::plan::{MOUNTS, Round};
 use crate::support::Cluster;
 use crate::trial::{Subject, Verdict};
@@ -72,8 +72,7 @@ fn so_is_every_history_of_mapped_stores_copies_and_asynchronous_calls() {
     assert!(!tallies.contains(&0), "a kind of call was never made");
 }
 
-#[test]
-fn so_is_every_history_with_rings_on_mounts_that_serve_them() {
+fn run_with_rings(rings: Rings) {
     if !asynchronous_io::has_rings() {
         return;
     }
@@ -81,10 +80,21 @@ fn so_is_every_history_with_rings_on_mounts_that_serve_them() {
     let subject = Subject::Cluster(cluster.dir.clone());
     run_rounds("rings", 0, 10, |seed| {
         let mut round = Round::draw_for_bytes(seed);
-        round.trials.iter_mut().for_each(|trial| trial.uses_rings = true);
+        round.trials.iter_mut().for_each(|trial| trial.rings = rings);
         let verdicts = trial::run(&subject, &round, |_| ());
         (round, verdicts)
     });
+}
+
+#[test]
+fn so_is_every_history_with_a_rings_writes() {
+    run_with_rings(Rings::Write);
+}
+
+#[test]
+#[ignore = "known issue: ring-tears"]
+fn so_is_every_history_with_a_rings_reads_too() {
+    run_with_rings(Rings::WriteAndRead);
 }
 
 /// With `eager`, even a file's second write returns early. A mount that has lost its lock keeps no such promise, so none is paused for long.

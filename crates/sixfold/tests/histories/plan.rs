@@ -56,7 +56,7 @@ pub(crate) struct Trial {
     pub(crate) pauses: Vec<Pause>,
     /// How many bytes of a real file stand for each byte of the model's.
     pub(crate) scale: usize,
-    pub(crate) uses_rings: bool,
+    pub(crate) rings: Rings,
     pub(crate) seed: u64,
 }
 
@@ -289,7 +289,7 @@ impl Swarm {
             let [from, to] = [0, 1].map(|name| Path { from: TOP, names: vec![name] });
             vec![Call::Rename(from, to, self.pick(&[Renaming::Replace, Renaming::Exchange]))]
         });
-        Trial { building, upset, pauses, processes, scale: 1, uses_rings: false, seed: self.rng.u64(..) }
+        Trial { building, upset, pauses, processes, scale: 1, rings: Rings::Unused, seed: self.rng.u64(..) }
     }
 
     fn build(&mut self, names: Vec<Name>, kind: Kind) -> Phrase {

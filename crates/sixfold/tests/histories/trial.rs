@@ -249,8 +249,8 @@ impl<'a> Stage<'a> {
             let is_local = matches!(subject, Subject::Local(_));
             let caller = Caller { process, mount: if is_local { 0 } else { mount }, user };
             let top = subject.root(mount).join(&name);
-            let Trial { scale, uses_rings, .. } = *trial;
-            Worker::start(&Identity { caller, mutex: is_local.then(|| top.clone()), top, scale, uses_rings })
+            let Trial { scale, rings, .. } = *trial;
+            Worker::start(&Identity { caller, mutex: is_local.then(|| top.clone()), top, scale, rings })
         };
         let mut racers: Vec<_> = callers.zip(1..).map(start).collect();
         let mut auditors = racers.split_off(trial.processes.len());

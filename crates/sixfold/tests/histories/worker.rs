@@ -39,7 +39,7 @@ pub(crate) struct Identity {
     pub(crate) mutex: Option<PathBuf>,
     /// How many equal bytes of a real file stand for each byte of the model's.
     pub(crate) scale: usize,
-    pub(crate) uses_rings: bool,
+    pub(crate) rings: Rings,
 }
 
 /// Calls to make in turn, until one fails.
@@ -133,7 +133,7 @@ struct Worker {
     caller: Caller,
     mutex: Option<File>,
     scale: usize,
-    uses_rings: bool,
+    rings: Rings,
     slots: [Option<Descriptor>; SLOTS.len()],
     opens: u32,
     /// The inode numbers that it has opened.
@@ -144,11 +144,10 @@ struct Worker {
 }
 
 impl Worker {
-    fn new(Identity { caller, top, mutex, scale, uses_rings }: Identity) -> Self {
+    fn new(Identity { caller, top, mutex, scale, rings }: Identity) -> Self {
         let mutex = mutex.map(|path| File::open(path).unwrap());
         let (slots, numbers, records) = Default::default();
-        let mut worker =
-            Self { caller, mutex, scale, uses_rings, slots, opens: 0, numbers, child: None, records };
+        let mut worker = Self { caller, mutex, scale, rings, slots, opens: 0, numbers, child: None, records };
         worker.keep(File::open(top).unwrap().into(), Access::Read, TOP, 0).unwrap();
         rustix::process::umask(Mode::empty());
         if rustix::process::geteuid().is_root() {
@@ -447,14 +446,14 @@ impl Worker {
         match offset {
             // In a ring, this flag would meet the known issue `ring-overwrites`.
             None => Interface::Native.write(file, bytes, 0, libc::RWF_APPEND),
-            Some(offset) => self.interface().write(file, bytes, offset, 0),
+            Some(offset) => self.interface(Rings::Write).write(file, bytes, offset, 0),
         }
     }
 
     /// Asynchronous callers use the kernel's interfaces in turn.
-    fn interface(&self) -> Interface {
+    fn interface(&self, needed: Rings) -> Interface {
         let all = [Interface::Native, Interface::Ring, Interface::LinkedRing];
-        if self.uses_rings { all[self.records.len() / 2 % all.len()] } else { Interface::Native }
+        if self.rings >= needed { all[self.records.len() / 2 % all.len()] } else { Interface::Native }
     }
 
     /// Reads `count` of the model's bytes in one call.
@@ -462,7 +461,7 @@ impl Worker {
         let (file, scale) = (self.fd(slot), self.scale);
         let (mut bytes, offset) = (vec![0; count * scale], u64::from(offset) * scale as u64);
         let size = if self.caller.is_asynchronous() {
-            self.interface().read(file, &mut bytes, offset)?
+            self.interface(Rings::WriteAndRead).read(file, &mut bytes, offset)?
         } else {
             rustix::io::pread(file, &mut bytes, offset)?
         };

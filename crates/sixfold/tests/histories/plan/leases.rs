@@ -163,7 +163,7 @@ impl Swarm {
             pauses: Vec::new(),
             processes,
             scale,
-            uses_rings: false,
+            rings: Rings::Unused,
             seed: self.rng.u64(..),
         }
     }

@@ -100,6 +100,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [Holds: taking the kernels' locks before a truncation commits](decisions/holds.md)
 - [Finding holes](decisions/holes.md)
 - [A cut outside a turn takes the lease](decisions/cuts-under-the-lease.md)
+- [Four attempts at what the kernel's edits leave](decisions/what-cuts-leave.md)
 - [Sizes and link counts that the kernel discards](decisions/stale-copies.md)
 - [An error where the mount guessed about names](decisions/errors-for-guessed-names.md)
 - [Forecasting a hidden write](decisions/forecasting-hidden-writes.md) (superseded)
@@ -134,6 +135,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [Trying to break the mount of 0.3.0](experiments/breaking-the-mount-of-0.3.md)
 - [Checking write-behind, the pin and the withdrawn savings](experiments/checking-write-behind-and-the-pin.md)
 - [Where a mount's time goes, and three cuts that gained nothing](experiments/a-mounts-profile.md)
+- [Histories and races on crowded cores](experiments/histories-on-crowded-cores.md)
 
 **Unfinished**
 
@@ -406,6 +408,10 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [`hot-files-trials.patch`](decisions/hot-files-trials.patch): [Hot files: reads pass writes, and notices still follow the commit](decisions/hot-files.md)
 - [`needless-questions-trace.patch`](decisions/needless-questions-trace.patch): [What a hot write waits behind, and the questions that the mount no longer asks](decisions/needless-questions.md)
 - [`short-cuts-for-names-secluded.patch`](decisions/short-cuts-for-names-secluded.patch): [Short cuts for ordinary changes of names](decisions/short-cuts-for-names.md)
+- [`what-cuts-leave-appends-pass.patch`](decisions/what-cuts-leave-appends-pass.patch): [Four attempts at what the kernel's edits leave](decisions/what-cuts-leave.md)
+- [`what-cuts-leave-cuts-first.patch`](decisions/what-cuts-leave-cuts-first.patch): [Four attempts at what the kernel's edits leave](decisions/what-cuts-leave.md)
+- [`what-cuts-leave-old-bytes.patch`](decisions/what-cuts-leave-old-bytes.patch): [Four attempts at what the kernel's edits leave](decisions/what-cuts-leave.md)
+- [`what-cuts-leave-senders.patch`](decisions/what-cuts-leave-senders.patch): [Four attempts at what the kernel's edits leave](decisions/what-cuts-leave.md)
 - [`a-mounts-packets.patch`](experiments/a-mounts-packets.patch): [What a mount sends, and what of it could go](experiments/a-mounts-packets.md)
 - [`a-mounts-profile.patch`](experiments/a-mounts-profile.patch): [Where a mount's time goes, and three cuts that gained nothing](experiments/a-mounts-profile.md)
 - [`waves.patch`](experiments/waves.patch): [A home's requests in waves](experiments/waves.md)

@@ -17,7 +17,7 @@
 - `dispute-stops-its-set`: One disputed change stops its whole set. If one server has a change that the others lack, every file of its set gives `EIO` until an operator [decides](../docs/troubleshoot.md#a-disputed-change). That takes several disks that have gone back unnoticed, a writer that lies, or one server's stolen credential. [Why](../journal/decisions/stopping-in-doubt.md#a-dispute).
 - `early-erofs`: A change of names right after an `EROFS` does not wait 5 s for the servers. While two servers refuse connections, a change of names that begins within 0.1 s of another's `EROFS` gets its own after 0.2 s, even if they are back a second later. [The cause](../journal/bugs/room/each-refusal-waits.md).
 - `false-enospc`: A full set can give `ENOSPC` just before its room comes back. For 0.7 s after another machine has closed a file without a name, a write [does not wait](../journal/bugs/room/late-room.md) for that room. Heavy random overwrites can also meet `ENOSPC` with [a few percent of the disk dead](../journal/bugs/room/reclaiming.md).
-- `fault-beside-a-hole`: A fault can get `SIGBUS` in a hole that its machine is just punching. A fault on a page of a hole can get `SIGBUS` between the mount's answer and the return of `fallocate`. Either the file is open with `O_RDWR`, and [no thread but the puncher has had a fault in it before](../journal/bugs/mount/store-after-copy-or-hole.md). Or another machine has written into the hole meanwhile, which usually takes [a mount that is silent for 7 s](../journal/bugs/mount/after-a-lost-page-lease.md#a-truncation-hung).
+- `fault-beside-a-hole`: A fault can get `SIGBUS` in a hole that its machine is just punching. A fault on a page of a hole can get `SIGBUS` between the mount's answer and the return of `fallocate`. Either the file is open with `O_RDWR`, and [no thread but the puncher has had a fault in it before](../journal/bugs/mount/store-after-copy-or-hole.md). Or another machine has written into the hole meanwhile, which usually takes [a mount that is silent for 7 s](../journal/bugs/mount/after-a-lost-page-lease.md#a-truncation-hung). [What was tried](../journal/decisions/what-cuts-leave.md#a-fault-beside-a-hole).
 - `hidden-calls-refused`: Reads and writes through `io_uring` get `EOPNOTSUPP`, and so do most of those of other hidden callers. A mount refuses the [calls that it cannot see](../docs/guarantees.md#hidden-callers): reads and writes through `io_uring`, another hidden caller's writes, its reads unless `kernel.io_uring_disabled` is 2, and a hidden `ftruncate` to the size that the file has just had. After a cut or a pause, such a caller's reads can get `EAGAIN` and its locks `ENOLCK`. [The reasons](../journal/decisions/refusing-rings.md).
 - `hole-beside-a-mapping`: A hole is refused in a file that another thread on the machine has mapped and could store into. `fallocate` refuses to punch or zero a range with `EOPNOTSUPP` while this machine has the file open with `O_RDWR`, once another thread here has used it through a mapping, `sendfile` or `splice`. If that first happens during the call, the hole is made and the call gets `EINTR`. [Why](../journal/bugs/mount/store-after-copy-or-hole.md).
 - `lease-holders-read-is-refused`: A program that holds a write lease from `F_SETLEASE` can get `EPERM` from a read. A read of a file under a write lease from `F_SETLEASE` gets `EPERM` and breaks that lease, if it meets the turnstile. The first read after a start or a gap does. [The cause](../journal/bugs/mount/gaps-in-the-fence.md).
@@ -33,7 +33,7 @@
 - `overlay-refuses-what-is-allowed`: Through overlayfs, a change of an access list or `root-squash` can bring a false refusal. A caller that comes through overlayfs can get `EACCES` while another machine changes somebody else's entry in the file's access list. Over a mount with `root-squash`, `access` also denies an owner the right to write.
 - `past-mounts-rows`: The servers keep a few rows for every past mount. The servers never delete a past mount's receipts and kept replies. So their indexes grow by some small rows each time that a machine mounts and changes something.
 - `racing-names-refused`: Calls that race with another machine's moves, symlinks or `chgrp` can get `ESTALE`. With no fault, `mkdir`, `symlink`, `link`, a create, a rename, `rmdir`, `chmod` or an `open` or `chdir` in a moved directory can get `ESTALE` or `EINTR` while another machine changes that name or its group. So can any call in a directory that another machine has moved, while a slow call here has its old parent locked. Nothing has changed then. [What was tried](../journal/bugs/names/racing-names-refused.md).
-- `raise-behind-cut`: A load can get `SIGBUS` just after another machine has shortened and lengthened its file. If a machine with unsaved stores shortens a file and at once lengthens it by `ftruncate`, a fault here in that instant keeps this kernel at the smaller size for a moment. A load can then get `SIGBUS`, and a `copy_file_range` can get `EAGAIN`. What `FIONREAD` shows meanwhile is [a limit](../docs/limits.md#with-no-fault). The same can happen if this mount loses its page lease, or cannot get it, while its kernel takes a smaller size. [The cause](../journal/decisions/cuts-under-the-lease.md#what-is-left).
+- `raise-behind-cut`: A load can get `SIGBUS` just after another machine has shortened and lengthened its file. If a machine with unsaved stores shortens a file and at once lengthens it by `ftruncate`, a fault here in that instant keeps this kernel at the smaller size for a moment. A load can then get `SIGBUS`, and a `copy_file_range` can get `EAGAIN`. What `FIONREAD` shows meanwhile is [a limit](../docs/limits.md#with-no-fault). The same can happen if this mount is paused, is cut off or cannot get a page lease while its kernel takes a smaller size. [What was tried](../journal/decisions/what-cuts-leave.md#a-raise-behind-a-cut).
 - `readers-lock-fails-in-a-split-set`: While servers cannot reach each other, a read-only credential gets no lock, nor past a dead machine's. Only a server can commit such a credential's lock, or let the lock in its way lapse. While no server reaches four peers, its lock calls fail or go on waiting, although its mount reaches all six. [Why](../journal/bugs/file-locks/dead-lock-outlasts-a-split-of-servers.md).
 - `refusals-after-a-gap`: A copy or a lock from the end can be refused if its file grew while the mount was out of touch. If a file grows while this mount is cut off or paused, a `copy_file_range` from its old end gets `EAGAIN`, also on a `hard` mount. A lock from `SEEK_END` that reaches back further than the old size gets `EINVAL`. [The cause](../journal/bugs/mount/gaps-in-the-fence.md).
 - `salvage-fills-a-rejected-disk`: A salvage that fills a rejected disk waits for an operator. If a rejected store has no room for both its kept copy and the files of the other side, the salvage does not end, and its set serves nobody. The forecast does not work out whether the room will do. [Why](../journal/bugs/room/salvage-fills-a-rejected-disk.md).
@@ -56,6 +56,7 @@
 ## Long waits
 
 - `dead-mapper`: A silent machine's writable mapping holds a file for 7 s. A mount that dies or falls silent while it has cached pages of a file that is open with `O_RDWR` holds that file up for 7 to 10 s, where about 2 are promised. [The cause](../journal/decisions/page-leases.md#what-it-costs).
+- `dead-truncator-slows-readers`: After a machine has died in a truncation, every read on a mount with a `read-only` credential can take 0.15 ms longer. A mount shuts its [turnstile](../docs/design/notices.md#the-turnstile) while a file that it maps or sends is in a truncation's turn. With a `read-only` credential it cannot end the turn of a machine that has died. That lasts until it closes the file, or a mount that can write opens it for writing. [Why](../journal/bugs/mount/cut-seen-then-missed.md#an-abandoned-turn).
 - `deleted-quotas-hold-up-a-new-one`: After many trees with quotas are deleted, a new quota takes a minute or more to bind. The servers end the quotas of deleted trees at four a second, and a new quota on a tree that is not empty waits its turn.
 - `far-fifth`: With one server down and another far away, calls take 2 s. With one server down and another 200 ms away, renames take up to 2.2 s, since the far one keeps its work. [The cause](../journal/bugs/overload/limping-server.md).
 - `far-server-stalls-every-writer`: If the first server is on a slow link, each scheduled snapshot holds all writers up for over a second. With the first server of set 0 some 400 ms away, its cuts fail until their pause is long enough, and each holds every set's writers up.

@@ -5,6 +5,7 @@
 
 - [Three bugs after a lost page lease](after-a-lost-page-lease.md)
 - [Binds that outlast their mount point, or their file's name](binds.md)
+- [A truncation that was under way could be seen on one machine, and then missed on another](cut-seen-then-missed.md)
 - [A read on a dead mount got `EPERM`](dead-mount-says-not-permitted.md)
 - [What an attempt to break the fence found](gaps-in-the-fence.md)
 - [A mount whose large packets vanish keeps its page lease](jammed-holder-keeps-its-lease.md)
@@ -37,7 +38,6 @@
 - [A long copy within a file waited for its own cover](copy-within-a-file-hangs-it-for-good.md)
 - [Hidden writes from mappings deadlocked two machines](covers-wait-for-each-other.md)
 - [A writer that was cut off overwrote a running program](cut-off-writer-overwrites-a-running-program.md)
-- [A truncation that was under way could be seen on one machine, and then missed on another](cut-seen-then-missed.md)
 - [Another machine's truncation zeroed bytes that were already in a pipe](cut-zeroes-a-pipe.md)
 - [One `stat` in a deep tree froze a whole mount](deep-folder-freezes-mount.md)
 - [A working directory kept its old parent if the new path was hard to walk](deep-move.md)
@@ -141,6 +141,7 @@
 - [The mount of a subfolder did not wait for its set](subfolder-mount-gives-up-at-boot.md)
 - [`stat` left out stores that `read` showed](tar-archives-mapped-file-as-a-hole.md)
 - [A brief shortage of threads hung large reads for good](thread-shortage.md)
+- [A timer's signal kept `copy_file_range` from ever returning](timer-starves-a-copy.md)
 - [A handled signal failed a slow write on a hard mount, with all servers up](timer-starves-a-hard-write.md)
 - [An asynchronous write was taken for its thread's next one](torn-asynchronous-write.md)
 - [A truncation's turn waited for a long write, and for another set's outage](turns-wait-too-long.md)

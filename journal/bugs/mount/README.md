@@ -154,6 +154,7 @@
 - [The mount of a subfolder did not wait for its set](subfolder-mount-gives-up-at-boot.md)
 - [`stat` left out stores that `read` showed](tar-archives-mapped-file-as-a-hole.md)
 - [A brief shortage of threads hung large reads for good](thread-shortage.md)
+- [A timer's signal kept `copy_file_range` from ever returning](timer-starves-a-copy.md)
 - [A handled signal failed a slow write on a hard mount, with all servers up](timer-starves-a-hard-write.md)
 - [An asynchronous write was taken for its thread's next one](torn-asynchronous-write.md)
 - [A truncation's turn waited for a long write, and for another set's outage](turns-wait-too-long.md)

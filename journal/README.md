@@ -401,7 +401,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 
 **Unfinished**
 
-- [What release 0.3.0 leaves](unfinished/release.md)
+- [What the work after 0.3.0 left](unfinished/release.md)
 
 ## Not yet under a subject
 

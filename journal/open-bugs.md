@@ -14,10 +14,8 @@
 - `dead-mount-says-not-permitted`: A read through an old descriptor of a dead mount can get `EPERM` in place of `ENOTCONN`. If no program has begun a read within 3 s of a mount's death, later reads through its old descriptors get `EPERM`. [The cause](../journal/bugs/mount/dead-mount-says-not-permitted.md).
 - `dead-mounts-lock-stops-its-machine`: After a mount has died with a file lock, any user of that file keeps the machine's mounts cut off. Nothing shows through which of a dead mount's open files a lock was taken. So every process gets `EIO` on that machine's mounts, even the lock's next holder, until nobody has the file mapped there, or open with the same access mode. A descriptor that waits in any socket counts too. `kill-on-lost-lock` kills none of them. [Why](../journal/decisions/one-fate.md#what-it-costs).
 - `df-fails`: `df` fails while any set is down. `df` gives `EIO` while any set has fewer than four servers, also for a folder on a sound set.
-- `dispute-stops-its-set`: One disputed change stops its whole set. If one server has a change that the others lack, every file of its set gives `EIO` until an operator [decides](../docs/troubleshoot.md#a-disputed-change). That takes several disks that have gone back unnoticed, a writer that lies, or one server's stolen credential. [Why](../journal/decisions/stopping-in-doubt.md#a-dispute).
 - `early-erofs`: A change of names right after an `EROFS` does not wait 5 s for the servers. While two servers refuse connections, a change of names that begins within 0.1 s of another's `EROFS` gets its own after 0.2 s, even if they are back a second later. [The cause](../journal/bugs/room/each-refusal-waits.md).
 - `false-enospc`: A full set can give `ENOSPC` just before its room comes back. For 0.7 s after another machine has closed a file without a name, a write [does not wait](../journal/bugs/room/late-room.md) for that room. Heavy random overwrites can also meet `ENOSPC` with [a few percent of the disk dead](../journal/bugs/room/reclaiming.md).
-- `fault-beside-a-hole`: A fault can get `SIGBUS` in a hole that its machine is just punching. A fault on a page of a hole can get `SIGBUS` between the mount's answer and the return of `fallocate`. Either the file is open with `O_RDWR`, and [no thread but the puncher has had a fault in it before](../journal/bugs/mount/store-after-copy-or-hole.md). Or another machine has written into the hole meanwhile, which usually takes [a mount that is silent for 7 s](../journal/bugs/mount/after-a-lost-page-lease.md#a-truncation-hung). [What was tried](../journal/decisions/what-cuts-leave.md#a-fault-beside-a-hole).
 - `gateway-handles-go-stale`: NFS handles of sealed files and of files in snapshots go stale. The handle of a file in a snapshot or a sealed tree gives `ESTALE` on another gateway, or once the kernel has dropped that file. [The cause](../journal/bugs/gateways/gateway-handles-go-stale.md).
 - `hidden-calls-refused`: Reads and writes through `io_uring` get `EOPNOTSUPP`, and so do most of those of other hidden callers. A mount refuses the [calls that it cannot see](../docs/guarantees.md#hidden-callers): reads and writes through `io_uring`, another hidden caller's writes, its reads unless `kernel.io_uring_disabled` is 2, and a hidden `ftruncate` to the size that the file has just had. After a cut or a pause, such a caller's reads can get `EAGAIN` and its locks `ENOLCK`. [The reasons](../journal/decisions/refusing-rings.md).
 - `hole-beside-a-mapping`: A hole is refused in a file that another thread on the machine has mapped and could store into. `fallocate` refuses to punch or zero a range with `EOPNOTSUPP` while this machine has the file open with `O_RDWR`, once another thread here has used it through a mapping, `sendfile` or `splice`. If that first happens during the call, the hole is made and the call gets `EINTR`. [Why](../journal/bugs/mount/store-after-copy-or-hole.md).
@@ -37,10 +35,8 @@
 - `overlay-refuses-what-is-allowed`: Through overlayfs, a change of an access list or `root-squash` can bring a false refusal. A caller that comes through overlayfs can get `EACCES` while another machine changes somebody else's entry in the file's access list. Over a mount with `root-squash`, `access` also denies an owner the right to write.
 - `past-mounts-rows`: The servers keep a few rows for every past mount. The servers never delete a past mount's receipts and kept replies. So their indexes grow by some small rows each time that a machine mounts and changes something.
 - `racing-names-refused`: Calls that race with another machine's moves, symlinks or `chgrp` can get `ESTALE`. With no fault, `mkdir`, `symlink`, `link`, a create, a rename, `rmdir`, `chmod` or an `open` or `chdir` in a moved directory can get `ESTALE` or `EINTR` while another machine changes that name or its group. So can any call in a directory that another machine has moved, while a slow call here has its old parent locked. Nothing has changed then. [What was tried](../journal/bugs/names/racing-names-refused.md).
-- `raise-behind-cut`: A load can get `SIGBUS` just after another machine has shortened and lengthened its file. If a machine with unsaved stores shortens a file and at once lengthens it by `ftruncate`, a fault here in that instant keeps this kernel at the smaller size for a moment. A load can then get `SIGBUS`, and a `copy_file_range` can get `EAGAIN`. What `FIONREAD` shows meanwhile is [a limit](../docs/limits.md#with-no-fault). The same can happen if this mount is paused, is cut off or cannot get a page lease while its kernel takes a smaller size. [What was tried](../journal/decisions/what-cuts-leave.md#a-raise-behind-a-cut).
 - `readers-lock-fails-in-a-split-set`: While servers cannot reach each other, a read-only credential gets no lock, nor past a dead machine's. Only a server can commit such a credential's lock, or let the lock in its way lapse. While no server reaches four peers, its lock calls fail or go on waiting, although its mount reaches all six. [Why](../journal/bugs/file-locks/dead-lock-outlasts-a-split-of-servers.md).
 - `refusals-after-a-gap`: A copy or a lock from the end can be refused if its file grew while the mount was out of touch. If a file grows while this mount is cut off or paused, a `copy_file_range` from its old end gets `EAGAIN`, also on a `hard` mount. A lock from `SEEK_END` that reaches back further than the old size gets `EINVAL`. [The cause](../journal/bugs/mount/gaps-in-the-fence.md).
-- `salvage-fills-a-rejected-disk`: A salvage that fills a rejected disk waits for an operator. If a rejected store has no room for both its kept copy and the files of the other side, the salvage does not end, and its set serves nobody. The forecast does not work out whether the room will do. [Why](../journal/bugs/room/salvage-fills-a-rejected-disk.md).
 - `samba-leaves-a-flush-unanswered`: Samba does not answer a flush that has failed. If writes to a write-behind tree are lost, Samba gives no answer to the client's flush, in place of an error. [The cause](../journal/bugs/gateways/samba-leaves-a-flush-unanswered.md). It has no test yet.
 - `samba-misses-a-replaced-name`: Samba can fail to open a name that another machine is replacing. An open through Samba can get `OBJECT_NAME_NOT_FOUND` while another machine renames a file onto that name. [The cause](../journal/bugs/gateways/samba-misses-a-replaced-name.md).
 - `samba-reader-stops-all`: With a `read-only` credential, one ousted SMB reader stops all Samba's users. On a gateway with a `read-only` credential, all Samba's users get errors when a writer ousts one's lock. [The cause](../journal/bugs/gateways/samba-reader-stops-all.md). It has no test yet.

@@ -3,7 +3,7 @@
 Status: current.
 
 **The rule has since become stricter.** A cure that was turned down, or that costs speed, no longer makes a limit: only a failed attempt does, or a proof that any cure breaks another promise.
-So `silent-munmap`, `cut-without-a-hold`, `mtime-behind-stores`, `stat-in-doubt`, `revert-in-an-outage`, `overlaid-backup`, `inode-number-reused` and `one-sets-restore-loses-both-versions` are known issues again, until each has had its attempt.
+So `silent-munmap`, `cut-without-a-hold`, `mtime-behind-stores`, `stat-in-doubt`, `revert-in-an-outage`, `overlaid-backup`, `inode-number-reused` and `one-sets-restore-loses-both-versions` are known issues again, until each has had its attempt. `cut-without-a-hold` has [had its own](what-cuts-leave.md), and is a limit again.
 
 ## The problem
 

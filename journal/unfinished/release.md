@@ -1,6 +1,6 @@
 # What the work after 0.3.0 left
 
-This was written of 19aa0f60, which was meant to become 0.3.0. That name went to the earlier a4ad545f. The first and third points have [since been cured](../bugs/mount/cut-seen-then-missed.md).
+This was written of 19aa0f60, which was meant to become 0.3.0. That name went to the earlier a4ad545f. The first point has [since been cured](../bugs/mount/cut-seen-then-missed.md).
 
 1. **The [last check](../experiments/checking-release-0.3.md) is incomplete.** It ran 8,000 seeds of 50,000, left 16 planted bugs undecided and one uncaught, and ran on overloaded cores, where six promises about time broke.
    Four of its findings have no known issue yet. It was of 70717ab7, so it has not seen the change to opens during a truncation.

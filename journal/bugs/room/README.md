@@ -15,6 +15,7 @@
 - [New files go to a nearly full set, beside an empty one](cramped-set.md)
 - [Creates in a full set's directories used up its reserve](creates-use-the-reserve.md)
 - [Deleting under a snapshot took all memory, or all of a full disk](deleting-under-a-snapshot.md)
+- [With drives draining on two servers, every scheduled snapshot went, and no room came](draining-drives-delete-all-snapshots.md)
 - [One full server emptied `df`, while writes went on](full-server-empties-df.md)
 - [The fullest server never catches up after a truncation](full-server-stays-behind.md)
 - [Links used up the reserve, and then nothing could be deleted](links-use-the-reserve.md)

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
-use sixfold_protocol::drive::DriveHealth;
+use sixfold_protocol::drive::{DriveHealth, DriveState};
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::snapshot::{READING_PAUSES_AFTER, STAYS_AFTER_READING};
@@ -129,13 +129,19 @@ fn may_be_short(client: &Client, set: SetId) -> bool {
     client.room(set).is_some_and(|space| space.free_bytes < space.total_bytes / (SHORT_SHARE / 2))
 }
 
-/// A server that is being rebuilt, or lacks a drive, is short for a reason that no deletion cures.
+/// A server that is being rebuilt is short for a reason that no deletion cures. So is one that would not get the room:
+/// because that is on a drive which takes no data, or because another store in its folder shares the fragments.
 fn is_sound(health: &Health) -> bool {
+    let keeps_room =
+        |it: &DriveHealth| it.has_failed() || it.state != DriveState::Working && it.held_bytes > 0;
+    let gets_room = !health.drives.iter().any(keeps_room)
+        && health.kept_copies.is_empty()
+        && health.damaged_stores.is_empty();
     health.participation == Participation::Voting
         && health.loss.is_none()
         && !health.disk_fails()
         && health.owed_bytes() == 0
-        && !health.drives.iter().any(DriveHealth::has_failed)
+        && unless_planted!(gets_room, "expire-for-room-that-stays-taken", true)
 }
 
 impl Short {

@@ -91,6 +91,7 @@ fn equivalent(number: c_long, first_argument: u64) -> c_long {
         320 | 412 => SYS_utimensat,
         333 => SYS_preadv,
         334 => SYS_pwritev,
+        342 => SYS_open_by_handle_at,
         345 => SYS_sendmmsg,
         353 => SYS_renameat2,
         361 => SYS_bind,

@@ -131,6 +131,29 @@ fn no_snapshot_goes_while_every_flash_is_full_and_the_drives_have_room() {
 }
 
 #[test]
+fn no_snapshot_goes_whose_room_would_stay_with_a_kept_copy_or_a_draining_drive() {
+    on_cases(2, |drives| {
+        let mut scene = Scene::new(0, drives, 2);
+        for server in SetId(0).servers() {
+            match drives {
+                0 => {
+                    _ = scene
+                        .farm
+                        .answer(scene.admin, async move |it| it.ask(server, Query::KeepCopy(1)).await)
+                }
+                _ => scene.farm.world.drive(server.0.into()).drain_any(),
+            }
+        }
+        scene.farm.pass(20 * SECOND);
+        scene.cramp();
+        assert_eq!(scene.write(scene.writer), Err(FULL));
+        scene.farm.pass(60 * SECOND);
+        assert_eq!(scene.left(), scene.eras);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_snapshot_whose_deletion_would_free_nothing_stays_and_writers_do_not_wait_for_it() {
     let mut farm = Farm::slower(0);
     let admin = farm.admin();

@@ -105,8 +105,13 @@ impl Wal {
     pub(crate) fn append(&mut self, logged: &LoggedRecord, extent_store: &ExtentStore) -> u64 {
         assert_eq!(logged.serial, self.serial + 1);
         self.serial = logged.serial;
-        let waiter = (!matches!(logged.record, WalRecord::Committed(_)))
-            .then_some((logged.inode, Position(logged.serial)));
+        let is_awaited = match logged.record {
+            WalRecord::Committed(_) => false,
+            // It comes again with its commit, and a wait for it would stop all answers about the inode.
+            WalRecord::Keep(_) => !self.is_closed,
+            _ => true,
+        };
+        let waiter = is_awaited.then_some((logged.inode, Position(logged.serial)));
         let address = logged.bulk.first().and_then(|span| Some(span.addresses()?.start));
         self.unsynced.extend(waiter.map(|waiter| (waiter, 1 + u8::from(address.is_some()))));
         let add_to = |group: &mut Group| {

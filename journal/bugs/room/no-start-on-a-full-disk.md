@@ -10,6 +10,9 @@
 Meanwhile both files of the WAL may be needed, so it stays closed, and the store says that it is exhausted. Such a run skips no numbers of batches, so a restart replays exactly the same.
 It also punches out what an unfinished checkpoint of the last run has written.
 
+Nobody may wait for a closed WAL. The first version hung readers in two ways: a recovery's promise kept back the inode's grants, and a version that a late commit kept held up a snapshot's reads.
+Such a store now makes no promise, and nobody waits for that version.
+
 We did not make the ballast large enough for the checkpoint, which can take hundreds of MiB.
 
 **Cost.** 2 MiB of each disk, or a 256th of a small one.

@@ -11,7 +11,7 @@
 3. One floor stopped everything, the catalog's entry and the dropping of versions too.
 
 **Fix.** `ops/charges.rs` has one check for every change that keeps a version, and lists the exceptions: deletions, and what must not fail. Holes are checked unless they pay for themselves.
-The store counts rows. Files can be deleted down to an eighth of the reserve, and snapshots down to a 32nd. So whatever slips through still leaves a way out.
+The store counts rows against the lowest limits. That estimate is high, so it is not in what clients are told: a refusal would be followed by a success. Files can be deleted down to an eighth of the reserve, and snapshots down to a 32nd. So whatever slips through still leaves a way out.
 
 **What the simulator found.** With `--locking per-op`, the empty entry before each write kept the version, so the check saw nothing to charge, and a refused call took room. A full set now gets no such entry.
 

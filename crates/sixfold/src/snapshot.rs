@@ -264,6 +264,7 @@ async fn restore(client: Client, name: String, path: PathBuf, to: Option<PathBuf
     ensure!(is_old_place || above != [".snapshots"], "that name would hide the snapshots; choose another");
     let top = above.iter().flat_map(|name| [&b"/"[..], name].concat()).collect::<Vec<_>>();
     let last = above.pop();
+    let (mut old_dir, mut pairs) = (is_old_place.then_some(InodeId::ROOT), Vec::new());
     for step in above {
         let missing = || {
             format!(
@@ -277,10 +278,19 @@ async fn restore(client: Client, name: String, path: PathBuf, to: Option<PathBuf
             .map(|it| it.inode)
             .filter(|it| it.is_directory())
             .with_context(missing)?;
+        if let Some(old) = old_dir {
+            old_dir = reader.entry(era, old, step).await?.map(|it| it.inode);
+            pairs.extend(old_dir.map(|old| (old, dir)));
+        }
     }
     ensure!(last.is_some() || old.is_directory(), "give the file a name");
-    let restored =
-        snapshots::restore(&client, &reader, (era, old), Target { dir, name: last, is_old_place }).await;
+    let restored = snapshots::restore(
+        &client,
+        &reader,
+        (era, old),
+        Target { dir, name: last, above: is_old_place.then_some(pairs) },
+    )
+    .await;
     let Restored { names, bytes, existing, unsealed, failed } =
         restored.context("the restore is not complete; run it again")?;
     let in_full = |below: &Name| String::from_utf8_lossy(&[&top[..], below].concat()).into_owned();

@@ -23,6 +23,7 @@
 - [A dispute ends unasked if its holder gets an empty disk](dispute-lost-with-its-disk.md)
 - [A salvage could not bring a disputed change of names back](disputed-names.md)
 - [A writer could forge another client's receipts](forged-receipts.md)
+- [The new restore linked to other bytes, passed its own check by a longer path, and gave a living folder a quota](gaps-in-the-new-restore.md)
 - [During a salvage, `heal --give-up` can give up more than it said](give-up-means-two-things.md)
 - [A restore sent a file of a sound set to `/lost+found`](half-resolved-move.md)
 - [Damage that was healed in turn made a set take itself for restored](healed-damage-stops-a-set.md)

@@ -8,4 +8,4 @@
 
 **Test.** `a_restore_goes_on_past_what_it_cannot_do_and_lists_it`.
 
-**Cost.** The administrator must `chmod` first. The directories above the restored path are not compared.
+**Cost.** The administrator must `chmod` first. A longer path [passed the check at first](gaps-in-the-new-restore.md).

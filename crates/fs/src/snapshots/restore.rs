@@ -30,8 +30,9 @@ pub struct Target {
     pub dir: InodeId,
     /// The name in it. With none, the restore fills that directory.
     pub name: Option<Name>,
-    /// That is the path which the snapshot has. A file that still lives under other names then gets this one back.
-    pub is_old_place: bool,
+    /// If that is the path which the snapshot has: each directory on it, as it was and as it is. A file that still lives under
+    /// other names then gets this one back.
+    pub above: Option<Vec<(InodeId, InodeId)>>,
 }
 
 /// What a restore has done. Paths start at its target, and are empty for that itself.
@@ -112,8 +113,12 @@ pub async fn restore(
     note(false).await?;
     let quotas = quotas::last_limits(client).await?;
     let (linked, done) = Default::default();
-    let restore = Restore { client, reader, era, is_old_place: to.is_old_place, quotas, linked, done };
-    restore.run(top, to).await;
+    let restore = Restore { client, reader, era, is_old_place: to.above.is_some(), quotas, linked, done };
+    let mut is_exposed = false;
+    for &(old, new) in to.above.iter().flatten().filter(|(old, new)| old != new) {
+        is_exposed |= lets_more_in(&client.access(new).await?, &reader.access(era, old).await?);
+    }
+    restore.run(top, to, is_exposed).await;
     let mut done = restore.done.into_inner();
     done.failed.sort_by(|a, b| a.0.cmp(&b.0));
     if done.failed.is_empty() {
@@ -123,8 +128,8 @@ pub async fn restore(
 }
 
 impl Restore<'_> {
-    async fn run(&self, old: InodeId, Target { dir, name, .. }: Target) {
-        let (path, depth, is_exposed) = (Name::new(), 0, false);
+    async fn run(&self, old: InodeId, Target { dir, name, .. }: Target, is_exposed: bool) {
+        let (path, depth) = (Name::new(), 0);
         let mut waiting = Vec::from_iter(match name {
             Some(name) => self.visit(Wanted { old, dir, name, path, depth, is_exposed }).await,
             None => Some(Folder { old, new: dir, path, depth, is_exposed }),
@@ -237,7 +242,9 @@ impl Restore<'_> {
             // A file that has kept a name in the tree is the same whatever has been written to it. One elsewhere may be private by now.
             let is_original =
                 twin == old && now.generation == access.attrs.generation && found.contains(&old);
-            if !(is_original || is_like(&now, &access.attrs)) {
+            if !(is_original
+                || is_like(&now, &access.attrs) && self.has_same_contents(old, &access, twin).await?)
+            {
                 continue;
             }
             match self.client.link(twin, wanted.dir, wanted.name.clone()).await {
@@ -251,11 +258,15 @@ impl Restore<'_> {
 
     /// The quota that a directory had, unless that very directory is still there.
     fn old_quota(&self, folder: &Folder) -> Option<Project> {
-        self.quotas.get(&folder.old).copied().filter(|_| folder.new != folder.old)
+        self.quotas
+            .get(&folder.old)
+            .copied()
+            .filter(|_| folder.new != folder.old && folder.new != InodeId::ROOT)
     }
 
     async fn finish(&self, folder: &Folder, was_empty: bool) -> Result<()> {
         if let Some(Project { bytes, files, .. }) = self.old_quota(folder)
+            && (was_empty || self.is_old_place)
             && quotas::read(self.client)
                 .await?
                 .at(folder.new)
@@ -273,7 +284,7 @@ impl Restore<'_> {
     }
 }
 
-/// Whether a file is what a copy of an old one would be.
+/// Whether a file has the attributes that a copy of an old one would have.
 fn is_like(now: &Attrs, old: &Attrs) -> bool {
     let traits = |it: &Attrs| (it.kind, it.size, it.mtime, it.mode, it.uid, it.gid);
     traits(now) == traits(old)

@@ -12,6 +12,13 @@ use crate::{Error, NewInode, Rename, Result};
 
 const PIECES_AT_ONCE: usize = 4;
 
+#[derive(Clone, Copy)]
+enum Pass {
+    Copy,
+    /// It ends with [`Error::Exists`] at the first difference.
+    Compare,
+}
+
 impl Restore<'_> {
     /// A directory's copy is empty.
     pub(super) async fn copy(
@@ -60,7 +67,8 @@ impl Restore<'_> {
     async fn fill(&self, old: InodeId, access: &Access, new: InodeId) -> Result<()> {
         let (Self { client, reader, era, .. }, attrs) = (self, access.attrs);
         if attrs.kind == Kind::File {
-            self.copy_data(old, attrs.size, new).await?;
+            let copied = self.go_through(old, attrs.size, new, Pass::Copy).await?;
+            self.done.lock().bytes += copied;
         }
         // The directory may have handed its own group and lists down.
         let size = (attrs.kind == Kind::File).then_some(attrs.size);
@@ -83,9 +91,29 @@ impl Restore<'_> {
         client.set_attrs(new, SetAttrs { mode, ..times_of(attrs) }).await.map(drop)
     }
 
-    /// Holes stay holes.
-    async fn copy_data(&self, old: InodeId, size: u64, new: InodeId) -> Result<()> {
-        let (Self { client, reader, era, .. }, mut from) = (self, 0);
+    /// Whether a file has an old one's access list and data. A program can write to a file and then set its time back.
+    pub(super) async fn has_same_contents(
+        &self,
+        old: InodeId,
+        access: &Access,
+        twin: InodeId,
+    ) -> Result<bool> {
+        let (now, attrs) = (self.client.access(twin).await?, access.attrs);
+        if now.list(ListKind::Access) != access.list(ListKind::Access)
+            || self.client.stat(twin).await?.stripes != attrs.stripes
+        {
+            return Ok(false);
+        }
+        let size = if attrs.kind == Kind::File { attrs.size } else { 0 };
+        match self.go_through(old, size, twin, Pass::Compare).await {
+            Err(Error::Exists) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
+    /// Goes through an old file's data, and passes over its holes. Gives how many bytes that was.
+    async fn go_through(&self, old: InodeId, size: u64, new: InodeId, pass: Pass) -> Result<u64> {
+        let (Self { client, reader, era, .. }, mut from, mut bytes) = (self, 0, 0);
         while from < size {
             let start = match reader.seek(*era, old, from, true).await {
                 Err(Error::NothingAhead) => break,
@@ -94,13 +122,17 @@ impl Restore<'_> {
             from = reader.seek(*era, old, start, false).await?;
             let piece = async |at: u64| {
                 let data = reader.read(*era, old, at..from.min(at + IO_BYTES_MAX as u64)).await?;
-                client.write(new, at, data).await
+                match pass {
+                    Pass::Copy => client.write(new, at, data).await,
+                    Pass::Compare if client.read(new, at, data.len()).await? == data => Ok(()),
+                    Pass::Compare => Err(Error::Exists),
+                }
             };
             let pieces = stream::iter((start..from).step_by(IO_BYTES_MAX)).map(piece);
             pieces.buffer_unordered(PIECES_AT_ONCE).try_collect::<()>().await?;
-            self.done.lock().bytes += from - start;
+            bytes += from - start;
         }
-        Ok(())
+        Ok(bytes)
     }
 }
 

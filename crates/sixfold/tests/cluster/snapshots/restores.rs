@@ -37,6 +37,7 @@ fn a_restore_goes_on_past_what_it_cannot_do_and_lists_it() {
     assert_eq!(ran.output.status.code(), Some(1));
     assert_eq!(failed, ["/show/private/pay", "/show/tools/scratch", "/show/was-folder"]);
     assert_eq!(removed.map(|name| at(name).exists()), [false, false, false, true, true]);
+    cluster.tool("snapshot restore before /show/private/pay").failed_with(&["not complete"]);
 
     fs::set_permissions(at("show/private"), PermissionsExt::from_mode(0o700)).unwrap();
     cluster.tool("snapshot restore before /show/private").succeeded();
@@ -67,6 +68,14 @@ fn a_restore_gives_a_file_its_names_back_and_splits_none() {
     cluster.tool("snapshot restore before /show --to /copy").succeeded();
     let copies = ["copy/a/file", "copy/b/file", "copy/c/file"].map(|name| inode(&cluster, name));
     assert!(copies == [copies[0]; 3] && copies[0] != original, "{copies:?}");
+
+    // A name elsewhere may have other bytes by now, whatever its time says.
+    fs::remove_dir_all(at("show/a")).unwrap();
+    let file = File::options().write(true).open(at("show/b/file")).unwrap();
+    let time = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(b"SHOW", 0).and_then(|()| file.set_modified(time)).unwrap();
+    cluster.tool("snapshot restore before /show/a").succeeded();
+    assert_eq!(fs::read_to_string(at("show/a/file")).unwrap(), "show/a/file");
 }
 
 #[test]
@@ -100,6 +109,10 @@ fn a_restore_brings_back_quotas_and_write_behind() {
     });
     cluster.tool("snapshot restore before /show").succeeded();
     eventually("all is as it was", || settings() == before);
+
+    put(&cluster, &["other/file"]);
+    cluster.tool("snapshot restore before /show/renders --to /other").succeeded();
+    sixfold("quota {}", &[&at("other")]).failed_with(&["has no quota"]);
 }
 
 #[test]

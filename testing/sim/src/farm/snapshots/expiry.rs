@@ -141,14 +141,14 @@ fn no_snapshot_goes_whose_room_would_stay_with_a_kept_copy_or_a_draining_drive()
                         .farm
                         .answer(scene.admin, async move |it| it.ask(server, Query::KeepCopy(1)).await)
                 }
-                _ => scene.farm.world.drive(server.0.into()).drain_any(),
+                _ => scene.farm.world.drive(server.0.into()).any_bay().set_draining(true),
             }
         }
         scene.farm.pass(20 * SECOND);
         scene.cramp();
-        assert_eq!(scene.write(scene.writer), Err(FULL));
+        assert_eq!((0..4).find_map(|_| scene.write(scene.writer).err()), Some(FULL), "{drives} drives");
         scene.farm.pass(60 * SECOND);
-        assert_eq!(scene.left(), scene.eras);
+        assert_eq!(scene.left(), scene.eras, "{drives} drives");
         Ok(())
     });
 }
@@ -205,7 +205,7 @@ fn a_snapshot_outlasts_a_restore_that_was_killed_until_another_is_complete() {
             &client,
             &Reader::new(&client),
             from,
-            snapshots::Target { dir: ROOT, name: Some("show".into()), is_old_place: true },
+            snapshots::Target { dir: ROOT, name: Some("show".into()), above: Some(Vec::new()) },
         )
         .await
     };

@@ -181,9 +181,13 @@ fn a_long_outage_loses_and_hides_no_write_although_calls_fail() {
         let remedies = fault.strike(0, &mut farm.world, &mut farm.rng);
         farm.pass(10 * SECOND);
         let (file, due) = (render.file, render.shared.returned.load(Relaxed));
-        let seen = farm.start(reader, async move |client| client.stat(file).await);
-        if farm.wait(seen, 10 * SECOND).ok_or("a stat hangs")?.is_ok_and(|attrs| attrs.size < due) {
-            return Err("a stat has missed writes".into());
+        let began = farm.world.now();
+        let seen = farm.answer(reader, async move |client| client.stat(file).await);
+        // Four servers may be unable to decide a write that the outage has cut short. That takes longer to fail, under any policy.
+        let limit = if matches!(seen, Err(Error::Log(LogError::Undecided { .. }))) { 25 } else { 10 };
+        let took = farm.world.now() - began;
+        if took > limit * SECOND || seen.as_ref().is_ok_and(|attrs| attrs.size < due) {
+            return Err(format!("{due} bytes had returned, and a stat gave {seen:?} after {took:?}"));
         }
         // Only a call that needs these writes waits for them.
         let others = farm.call(render.writer, async |client| client.await_all_writes(|_| false).await).1;

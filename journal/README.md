@@ -100,6 +100,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [Holds: taking the kernels' locks before a truncation commits](decisions/holds.md)
 - [Finding holes](decisions/holes.md)
 - [A cut outside a turn takes the lease](decisions/cuts-under-the-lease.md)
+- [Four attempts at what the kernel's edits leave](decisions/what-cuts-leave.md)
 - [Sizes and link counts that the kernel discards](decisions/stale-copies.md)
 - [An error where the mount guessed about names](decisions/errors-for-guessed-names.md)
 - [Forecasting a hidden write](decisions/forecasting-hidden-writes.md) (superseded)
@@ -123,6 +124,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [What a hot write waits behind, and the questions that the mount no longer asks](decisions/needless-questions.md)
 - [A mount's cache is a share of the memory, on two shelves](decisions/mounts-cache.md)
 - [A seal is an attribute that only rises, and it is laid from the top down](decisions/seals.md)
+- [The kernel says whether an order's mount is writable](decisions/clearances.md)
 - [Write-behind is a buffer above the log, under a lease in the inode](decisions/write-behind.md)
 
 **Experiments**
@@ -134,6 +136,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [Trying to break the mount of 0.3.0](experiments/breaking-the-mount-of-0.3.md)
 - [Checking write-behind, the pin and the withdrawn savings](experiments/checking-write-behind-and-the-pin.md)
 - [Where a mount's time goes, and three cuts that gained nothing](experiments/a-mounts-profile.md)
+- [Histories and races on crowded cores](experiments/histories-on-crowded-cores.md)
 
 **Unfinished**
 
@@ -191,6 +194,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 
 - [A snapshot is the end of an era](decisions/snapshot-eras.md)
 - [Kept versions are undo layers in the store](decisions/kept-versions.md)
+- [A checkpoint notes what it has not finished, and reads look past that](decisions/leftovers.md)
 - [When a scheduled snapshot may go](decisions/expiry.md)
 - [A quota is a number in each inode, and the stores count](decisions/quotas.md)
 - [Stores on a full set](decisions/stores-on-a-full-set.md)
@@ -335,6 +339,14 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 
 - [Fuzzing the decoder, the servers and the log](experiments/fuzzing.md)
 
+## Samba and NFS
+
+[Its bugs](bugs/gateways/README.md)
+
+**Decisions**
+
+- [Gateways use the mount, and a handle is an inode's id](decisions/gateways.md)
+
 ## Commands, formats and upgrades
 
 [Its bugs](bugs/commands/README.md)
@@ -344,7 +356,6 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [Seeing from the mounts, evicting by lease, and checking a moving tree](decisions/seeing.md)
 - [Commands that check first, and can be run again](decisions/volume-changes.md)
 - [What `mount -o` means](decisions/mount-options.md)
-- [Gateways use the mount, and a handle is an inode's id](decisions/gateways.md)
 - [Formats that can change, and an index used through its public interface](decisions/formats.md)
 - [Format 10, and what a server does with an older store](decisions/old-stores.md)
 - [Levels: upgrades without a stop](decisions/levels.md)
@@ -406,6 +417,10 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [`hot-files-trials.patch`](decisions/hot-files-trials.patch): [Hot files: reads pass writes, and notices still follow the commit](decisions/hot-files.md)
 - [`needless-questions-trace.patch`](decisions/needless-questions-trace.patch): [What a hot write waits behind, and the questions that the mount no longer asks](decisions/needless-questions.md)
 - [`short-cuts-for-names-secluded.patch`](decisions/short-cuts-for-names-secluded.patch): [Short cuts for ordinary changes of names](decisions/short-cuts-for-names.md)
+- [`what-cuts-leave-appends-pass.patch`](decisions/what-cuts-leave-appends-pass.patch): [Four attempts at what the kernel's edits leave](decisions/what-cuts-leave.md)
+- [`what-cuts-leave-cuts-first.patch`](decisions/what-cuts-leave-cuts-first.patch): [Four attempts at what the kernel's edits leave](decisions/what-cuts-leave.md)
+- [`what-cuts-leave-old-bytes.patch`](decisions/what-cuts-leave-old-bytes.patch): [Four attempts at what the kernel's edits leave](decisions/what-cuts-leave.md)
+- [`what-cuts-leave-senders.patch`](decisions/what-cuts-leave-senders.patch): [Four attempts at what the kernel's edits leave](decisions/what-cuts-leave.md)
 - [`a-mounts-packets.patch`](experiments/a-mounts-packets.patch): [What a mount sends, and what of it could go](experiments/a-mounts-packets.md)
 - [`a-mounts-profile.patch`](experiments/a-mounts-profile.patch): [Where a mount's time goes, and three cuts that gained nothing](experiments/a-mounts-profile.md)
 - [`waves.patch`](experiments/waves.patch): [A home's requests in waves](experiments/waves.md)

@@ -17,7 +17,8 @@
 - `dispute-stops-its-set`: One disputed change stops its whole set. If one server has a change that the others lack, every file of its set gives `EIO` until an operator [decides](../docs/troubleshoot.md#a-disputed-change). That takes several disks that have gone back unnoticed, a writer that lies, or one server's stolen credential. [Why](../journal/decisions/stopping-in-doubt.md#a-dispute).
 - `early-erofs`: A change of names right after an `EROFS` does not wait 5 s for the servers. While two servers refuse connections, a change of names that begins within 0.1 s of another's `EROFS` gets its own after 0.2 s, even if they are back a second later. [The cause](../journal/bugs/room/each-refusal-waits.md).
 - `false-enospc`: A full set can give `ENOSPC` just before its room comes back. For 0.7 s after another machine has closed a file without a name, a write [does not wait](../journal/bugs/room/late-room.md) for that room. Heavy random overwrites can also meet `ENOSPC` with [a few percent of the disk dead](../journal/bugs/room/reclaiming.md).
-- `fault-beside-a-hole`: A fault can get `SIGBUS` in a hole that its machine is just punching. A fault on a page of a hole can get `SIGBUS` between the mount's answer and the return of `fallocate`. Either the file is open with `O_RDWR`, and [no thread but the puncher has had a fault in it before](../journal/bugs/mount/store-after-copy-or-hole.md). Or another machine has written into the hole meanwhile, which usually takes [a mount that is silent for 7 s](../journal/bugs/mount/after-a-lost-page-lease.md#a-truncation-hung).
+- `fault-beside-a-hole`: A fault can get `SIGBUS` in a hole that its machine is just punching. A fault on a page of a hole can get `SIGBUS` between the mount's answer and the return of `fallocate`. Either the file is open with `O_RDWR`, and [no thread but the puncher has had a fault in it before](../journal/bugs/mount/store-after-copy-or-hole.md). Or another machine has written into the hole meanwhile, which usually takes [a mount that is silent for 7 s](../journal/bugs/mount/after-a-lost-page-lease.md#a-truncation-hung). [What was tried](../journal/decisions/what-cuts-leave.md#a-fault-beside-a-hole).
+- `gateway-handles-go-stale`: NFS handles of sealed files and of files in snapshots go stale. The handle of a file in a snapshot or a sealed tree gives `ESTALE` on another gateway, or once the kernel has dropped that file. [The cause](../journal/bugs/gateways/gateway-handles-go-stale.md).
 - `hidden-calls-refused`: Reads and writes through `io_uring` get `EOPNOTSUPP`, and so do most of those of other hidden callers. A mount refuses the [calls that it cannot see](../docs/guarantees.md#hidden-callers): reads and writes through `io_uring`, another hidden caller's writes, its reads unless `kernel.io_uring_disabled` is 2, and a hidden `ftruncate` to the size that the file has just had. After a cut or a pause, such a caller's reads can get `EAGAIN` and its locks `ENOLCK`. [The reasons](../journal/decisions/refusing-rings.md).
 - `hole-beside-a-mapping`: A hole is refused in a file that another thread on the machine has mapped and could store into. `fallocate` refuses to punch or zero a range with `EOPNOTSUPP` while this machine has the file open with `O_RDWR`, once another thread here has used it through a mapping, `sendfile` or `splice`. If that first happens during the call, the hole is made and the call gets `EINTR`. [Why](../journal/bugs/mount/store-after-copy-or-hole.md).
 - `lease-holders-read-is-refused`: A program that holds a write lease from `F_SETLEASE` can get `EPERM` from a read. A read of a file under a write lease from `F_SETLEASE` gets `EPERM` and breaks that lease, if it meets the turnstile. The first read after a start or a gap does. [The cause](../journal/bugs/mount/gaps-in-the-fence.md).
@@ -28,15 +29,21 @@
 - `mount-refuses-sound-set`: A mount can refuse a set that has all its writes. If two disks go back by a moment, a mount that had just written gives `EIO` on that set, even if its write has survived. [The cause](../journal/bugs/restores/mounts-read-older-bytes.md).
 - `moved-folder-fails-with-the-roots-set`: A moved working directory gives `EIO` while a set above it is down. If another machine moves a working directory while a set with one of the directories above it is down, calls in it give `EIO` until that set is back.
 - `new-owner-refused`: A file's new owner gets `EPERM` through an older `O_PATH` descriptor. After another machine's `chown`, the new owner cannot change the mode or group through an `O_PATH` descriptor from before. [The cause](../journal/bugs/mount/new-owner-refused.md).
+- `nfs-ignores-grants`: NFS refuses what only an access list grants. NFS refuses what only an access list grants. What a list denies to one user, it refuses to all but the owner. [The cause](../journal/bugs/gateways/nfs-ignores-grants.md).
+- `nfs-listing-fails`: A listing through NFS fails if another machine removes a name meanwhile. A listing through NFS gets `ENOENT` if another machine removes or renames one of its names just then. [The cause](../journal/bugs/gateways/nfs-listing-fails.md).
+- `nfs-shared-lock-refused`: NFS refuses shared locks if its gateway's mount is read-only. On a gateway whose mount or credential is read-only, a shared lock through NFS gets `EROFS`. [The cause](../journal/bugs/gateways/nfs-shared-lock-refused.md).
 - `old-path-is-interrupted`: The old path of a moved directory that has mounts beneath it can give `EINTR`. If a mount has yet to follow another machine's move of a directory, as after a pause, a call on the old path gets `EINTR` in place of `ENOENT`. That takes a mount beneath the directory, or a `/proc` that takes 0.5 s to search. [The cause](../journal/bugs/mount/two-builds-of-one-kernel.md).
 - `outage-fails-a-truncation-with-stores`: An outage of 4 s can fail an `ftruncate` of a file with unsaved stores, also on a `hard` mount. If a mapping of the file has unsaved stores, a truncation that waits for its servers gets `EIO` or `EINTR` once they have been silent for about 4 s. No store is lost by that. [The cause](../journal/bugs/mount/waiting-truncation-keeps-old-pages.md).
 - `overlay-refuses-what-is-allowed`: Through overlayfs, a change of an access list or `root-squash` can bring a false refusal. A caller that comes through overlayfs can get `EACCES` while another machine changes somebody else's entry in the file's access list. Over a mount with `root-squash`, `access` also denies an owner the right to write.
 - `past-mounts-rows`: The servers keep a few rows for every past mount. The servers never delete a past mount's receipts and kept replies. So their indexes grow by some small rows each time that a machine mounts and changes something.
 - `racing-names-refused`: Calls that race with another machine's moves, symlinks or `chgrp` can get `ESTALE`. With no fault, `mkdir`, `symlink`, `link`, a create, a rename, `rmdir`, `chmod` or an `open` or `chdir` in a moved directory can get `ESTALE` or `EINTR` while another machine changes that name or its group. So can any call in a directory that another machine has moved, while a slow call here has its old parent locked. Nothing has changed then. [What was tried](../journal/bugs/names/racing-names-refused.md).
-- `raise-behind-cut`: A load can get `SIGBUS` just after another machine has shortened and lengthened its file. If a machine with unsaved stores shortens a file and at once lengthens it by `ftruncate`, a fault here in that instant keeps this kernel at the smaller size for a moment. A load can then get `SIGBUS`, and a `copy_file_range` can get `EAGAIN`. What `FIONREAD` shows meanwhile is [a limit](../docs/limits.md#with-no-fault). The same can happen if this mount loses its page lease, or cannot get it, while its kernel takes a smaller size. [The cause](../journal/decisions/cuts-under-the-lease.md#what-is-left).
+- `raise-behind-cut`: A load can get `SIGBUS` just after another machine has shortened and lengthened its file. If a machine with unsaved stores shortens a file and at once lengthens it by `ftruncate`, a fault here in that instant keeps this kernel at the smaller size for a moment. A load can then get `SIGBUS`, and a `copy_file_range` can get `EAGAIN`. What `FIONREAD` shows meanwhile is [a limit](../docs/limits.md#with-no-fault). The same can happen if this mount is paused, is cut off or cannot get a page lease while its kernel takes a smaller size. [What was tried](../journal/decisions/what-cuts-leave.md#a-raise-behind-a-cut).
 - `readers-lock-fails-in-a-split-set`: While servers cannot reach each other, a read-only credential gets no lock, nor past a dead machine's. Only a server can commit such a credential's lock, or let the lock in its way lapse. While no server reaches four peers, its lock calls fail or go on waiting, although its mount reaches all six. [Why](../journal/bugs/file-locks/dead-lock-outlasts-a-split-of-servers.md).
 - `refusals-after-a-gap`: A copy or a lock from the end can be refused if its file grew while the mount was out of touch. If a file grows while this mount is cut off or paused, a `copy_file_range` from its old end gets `EAGAIN`, also on a `hard` mount. A lock from `SEEK_END` that reaches back further than the old size gets `EINVAL`. [The cause](../journal/bugs/mount/gaps-in-the-fence.md).
 - `salvage-fills-a-rejected-disk`: A salvage that fills a rejected disk waits for an operator. If a rejected store has no room for both its kept copy and the files of the other side, the salvage does not end, and its set serves nobody. The forecast does not work out whether the room will do. [Why](../journal/bugs/room/salvage-fills-a-rejected-disk.md).
+- `samba-leaves-a-flush-unanswered`: Samba does not answer a flush that has failed. If writes to a write-behind tree are lost, Samba gives no answer to the client's flush, in place of an error. [The cause](../journal/bugs/gateways/samba-leaves-a-flush-unanswered.md). It has no test yet.
+- `samba-misses-a-replaced-name`: Samba can fail to open a name that another machine is replacing. An open through Samba can get `OBJECT_NAME_NOT_FOUND` while another machine renames a file onto that name. [The cause](../journal/bugs/gateways/samba-misses-a-replaced-name.md).
+- `samba-reader-stops-all`: With a `read-only` credential, one ousted SMB reader stops all Samba's users. On a gateway with a `read-only` credential, all Samba's users get errors when a writer ousts one's lock. [The cause](../journal/bugs/gateways/samba-reader-stops-all.md). It has no test yet.
 - `sendfile-interrupted`: `sendfile` can get `EINTR` while its file is shortened. A `sendfile` that meets another machine's truncation [can be interrupted](../docs/guarantees.md) although no signal came. It has no test yet.
 - `slow-buffer`: A write ends short if its buffer takes over 5 s to fault in. A write of over 256 pages of memory ends short, at a stripe's edge, if a later part of its buffer takes over 5 s to fault in. It gets `EINTR` if that leaves no byte. While 512 such faults are waiting, others' long writes get `EINTR` too, and so do reads on a machine with mappings to store into. [Why](../journal/bugs/mount/plain-calls-taken-for-hidden.md).
 - `snapshot-folder-needs-another-set`: A folder in a snapshot can need another set, if the snapshot met a move between the two. A snapshot keeps a move between sets as it found it, half done. Listing that folder then asks the other set for good, and gives `EIO` while that is down.
@@ -47,7 +54,6 @@
 - `submount-detached`: A mount on a file is detached if another machine renames that file. A file that is bound over one of the volume's is detached when another machine renames the one beneath. On a local disk it follows.
 - `thread-for-each-connection`: Twenty sets do not start on one machine with 32,768 process ids. A server has a thread for each connection that it makes. `dev up --sets 20` has failed at its 72nd server, and 1,500 clients in one process have got `EIO`. It has no test yet.
 - `two-processes-one-server`: A server whose address has moved to another machine keeps that one from healing. If a server's address goes to a second process with the same credential while the first runs on, the peers hear both. Each makes the other look old, so the set may stay `healing`. [The trials](../journal/bugs/healing/two-processes-one-server.md).
-- `two-rebuilds-stall`: A new disk and an old one can leave a set read-only until a salvage. If one disk is lost and another is old or damaged, and a third server had missed a write, neither is rebuilt. The set stays read-only [until an operator acts](../docs/troubleshoot.md#several-servers-have-lost-data).
 - `undecided-file-needs-a-salvage`: After two disks are lost in a power cut, a file that was being written can need a salvage. If two disks are lost in a power cut, a file whose last write is on two of the other four gives `EIO`, even if that write was never acknowledged. [Why](../journal/bugs/healing/two-new-disks-wait.md).
 - `unfreed-space`: No set frees space while another is down. While any set has fewer than four servers or is being mended, no set frees the space of deleted files. So a full one goes on giving `ENOSPC`. [The cause](../docs/design/admission.md#audits).
 - `unlisted-blocks-keep-their-room`: What is deleted on a full disk beside a kept copy can keep its room. While a salvage's kept copy shares a server's blocks, the server lists those that die, and frees them once the copy is removed. Those that die while the disk is too full for that list keep their room, so `ENOSPC` comes early. The server logs `cannot note dead blocks`. [Why](../journal/decisions/kept-copies.md#the-price).
@@ -56,6 +62,7 @@
 ## Long waits
 
 - `dead-mapper`: A silent machine's writable mapping holds a file for 7 s. A mount that dies or falls silent while it has cached pages of a file that is open with `O_RDWR` holds that file up for 7 to 10 s, where about 2 are promised. [The cause](../journal/decisions/page-leases.md#what-it-costs).
+- `dead-truncator-slows-readers`: After a machine has died in a truncation, every read on a mount with a `read-only` credential can take 0.15 ms longer. A mount shuts its [turnstile](../docs/design/notices.md#the-turnstile) while a file that it maps or sends is in a truncation's turn. With a `read-only` credential it cannot end the turn of a machine that has died. That lasts until it closes the file, or a mount that can write opens it for writing. [Why](../journal/bugs/mount/cut-seen-then-missed.md#an-abandoned-turn).
 - `deleted-quotas-hold-up-a-new-one`: After many trees with quotas are deleted, a new quota takes a minute or more to bind. The servers end the quotas of deleted trees at four a second, and a new quota on a tree that is not empty waits its turn.
 - `far-fifth`: With one server down and another far away, calls take 2 s. With one server down and another 200 ms away, renames take up to 2.2 s, since the far one keeps its work. [The cause](../journal/bugs/overload/limping-server.md).
 - `far-server-stalls-every-writer`: If the first server is on a slow link, each scheduled snapshot holds all writers up for over a second. With the first server of set 0 some 400 ms away, its cuts fail until their pause is long enough, and each holds every set's writers up.

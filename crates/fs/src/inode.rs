@@ -43,6 +43,8 @@ pub struct InodeState {
     pub extender: Option<Extender>,
     /// Whose [early writes](Attrs::writes_behind) may land.
     pub scribe: Scribe,
+    /// What the file may write again although its project is over its quota.
+    pub refill: Option<Box<Refill>>,
     /// Only a set's counter of inode numbers has this.
     pub numbering: Option<Box<Numbering>>,
     /// Sums up the items that list the inode's names.
@@ -186,6 +188,16 @@ pub struct Extender {
     pub client: ClientId,
 }
 
+/// Data that a file has given up while its project was over its quota. Until the project is below that, nobody else can have
+/// taken the room, so the file may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Refill {
+    /// How many stripes the file had.
+    pub stripes: u64,
+    /// When it gave them up.
+    pub since: WallTime,
+}
+
 /// An inode passes through these once, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub enum Life {
@@ -256,6 +268,8 @@ pub struct Attrs {
     pub seal: Seal,
     /// Writes may be answered before they are saved. What is made in a directory inherits this.
     pub writes_behind: bool,
+    /// A seal is [being prepared](crate::ops::PrepareSeal), and may yet be refused.
+    pub is_being_sealed: bool,
 }
 
 impl Attrs {
@@ -282,7 +296,13 @@ impl Attrs {
             turn: TurnId(0),
             seal: Seal::None,
             writes_behind: false,
+            is_being_sealed: false,
         }
+    }
+
+    /// Whether it has a seal, or is about to get one.
+    pub fn is_closed(&self) -> bool {
+        self.seal != Seal::None || self.is_being_sealed
     }
 
     /// Whether any machine can have run the file as a program.

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
@@ -17,7 +18,7 @@ use sixfold_protocol::level::Level;
 use sixfold_protocol::query::bucket_of;
 
 use crate::checkpoint::Mark;
-use crate::disk::{Disk, FileName};
+use crate::disk::{BLOCK, Disk, FileName};
 use crate::error::{Result, StoreError};
 use crate::extent_store::ExtentStore;
 use crate::format::{self, MIGRATIONS, row};
@@ -27,12 +28,12 @@ use crate::migrate::unsealed_wal;
 use crate::record::LoggedRecord;
 use crate::replicas::Replicas;
 use crate::rescue::rescue;
-use crate::span::{SEGMENT, Span};
+use crate::span::{SEGMENT, Span, not_empty};
 use crate::storage::Storage;
 use crate::superblock::SuperblockFile;
 use crate::wal::Wal;
 use crate::wal_batch::{Seal, WalFiles};
-use crate::{Identity, Options, read};
+use crate::{Identity, Options, Patch, leftover, read};
 
 /// How far beyond the extent store's files the WAL may point, as it does when the last of them have been lost.
 const LOST_EXTENT_STORE_BYTES_MAX: u64 = 1 << 36;
@@ -57,6 +58,8 @@ pub(crate) struct Recovered {
     pub extent_store: ExtentStore,
     /// The mark of the last checkpoint, with the level of the WAL's records.
     pub mark: Mark,
+    /// The blocks beyond that checkpoint's to which no record refers.
+    pub unused: Vec<Range<u64>>,
 }
 
 /// Recovers a store and hands it to `resume`. If either finds the index damaged, starts again with what is left.
@@ -165,19 +168,37 @@ impl Recovered {
             .map_err(|error| io::Error::other(error.to_string()))?;
         let mut recovered = Self {
             replicas: Replicas::open(storage.clone(), &mark, options)?,
-            memtables: Memtables::default(),
+            memtables: Memtables::over(leftover::read_all(&storage)?),
             ledger: Ledger::open(storage.clone())?,
             wal: Wal::new(secret, replay.next, wal_files.lengths(), wal_files.firsts()),
             extent_store: ExtentStore::new(mark.extent_store_end),
             storage,
             superblock,
             mark,
+            unused: Vec::new(),
         };
-        let Mark { carried_inodes, carried_holes, .. } = &recovered.mark;
-        recovered.replicas.carry(carried_inodes, carried_holes, &mut recovered.memtables)?;
+        recovered.repeat_carried_deletions()?;
         recovered.replay(&replay.records, &files, options)?;
         recovered.load_bulk_fragments(&files)?;
         Ok(recovered)
+    }
+
+    /// Up to format 11, a checkpoint noted in its mark what it had not finished deleting.
+    fn repeat_carried_deletions(&mut self) -> Result<()> {
+        let holes = self.mark.carried_holes.iter().map(|(inode, stripes)| (*inode, Some(stripes.clone())));
+        for (inode, hole) in holes.chain(self.mark.carried_inodes.iter().map(|inode| (*inode, None))) {
+            self.replicas.update(inode, |_| ())?;
+            self.memtables.edit(inode, 0, |delta, dead| {
+                match hole {
+                    Some(hole) => {
+                        delta.patch(Patch { holes: vec![hole], ..Patch::default() }, Vec::new(), dead)
+                    }
+                    None => delta.clear(dead),
+                }
+                0
+            });
+        }
+        Ok(())
     }
 
     /// Applies the records, and moves the end of the extent store past every address that may have been written.
@@ -208,7 +229,10 @@ impl Recovered {
         let end = files_end.max(placed.last().map_or(0, |last| last.end.next_multiple_of(SEGMENT)));
         self.extent_store = ExtentStore::new(end);
         // The gaps may hold fragments of records that never reached the WAL, or of a checkpoint that did not finish.
-        self.memtables.dead().extend(placed.gaps(&(self.mark.extent_store_end..end)));
+        for gap in placed.gaps(&(self.mark.extent_store_end..end)) {
+            self.unused.extend(not_empty(Some(gap.start.next_multiple_of(BLOCK)..gap.end / BLOCK * BLOCK)));
+            self.memtables.dead().insert(gap);
+        }
         Ok(())
     }
 

@@ -2,13 +2,14 @@
 
 mod history;
 mod on_drives;
+mod room;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::Serialize;
-use sixfold_protocol::entry::{Extent, FragmentRange, LogEntry};
+use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::generation::{Superblock, Synced};
 use sixfold_protocol::inventory::{self, Scope};
 use sixfold_protocol::item::{Key, Page};
@@ -19,12 +20,12 @@ use sixfold_protocol::{BootId, FRAGMENT, InodeId, Instant, Version, unless_plant
 
 pub use self::history::At;
 use crate::capacity::Capacity;
-use crate::checkpoint::{Checkpoint, Mark};
+use crate::checkpoint::{self, Checkpoint, Mark};
 use crate::disk::{Disk, FileName, OtherStores};
 use crate::drives::Drives;
 use crate::drives::mover::Pressure;
 use crate::drives::owed::{self, Runs as OwedRuns};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::extent_store::ExtentStore;
 use crate::format::row;
 use crate::job::{Done, Job, StoreWork};
@@ -37,10 +38,11 @@ use crate::reclaim::Reclaimer;
 use crate::record::LoggedRecord;
 use crate::recover::{Recovered, recover};
 use crate::replicas::{InventoryRows, Replicas};
+use crate::run_ends::RunEnds;
 use crate::schedule::{CheckpointTimer, JobQueue};
 use crate::scrub::{Repacker, Scrubber};
 use crate::segments::SegmentChecker;
-use crate::span::{SEGMENT, STRIDE};
+use crate::span::SEGMENT;
 use crate::storage::{Storage, check_key};
 use crate::superblock::{Notes, SuperblockFile};
 use crate::verify::Verifier;
@@ -49,7 +51,7 @@ use crate::wal::Wal;
 use crate::wal_batch::WalFiles;
 use crate::{
     Aside, Counts, Format, Identity, Options, Patch, Position, Read, Replica, TombstoneBatch, WalRecord,
-    read, run_ends, segments,
+    read, segments,
 };
 
 /// A page of extents takes at most this many spans from each memtable, and from the index.
@@ -93,6 +95,7 @@ pub struct Store {
     /// How many jobs that may write are out.
     writing_jobs: usize,
     kept_copies: KeptCopies,
+    run_ends: RunEnds,
     drives: Drives,
     is_sound: bool,
     /// The bytes of all segments that the index refers to.
@@ -144,14 +147,16 @@ impl Store {
         })
     }
 
-    /// Checkpoints what was replayed, so that the WAL can start afresh.
+    /// Checkpoints what was replayed, so that the WAL can start afresh. On a full disk that waits, and the store is only read
+    /// meanwhile.
     fn resume(recovered: Recovered, identity: Identity, options: Options) -> Result<Self> {
-        let Recovered { storage, superblock, replicas, memtables, ledger, wal, extent_store, mark } =
+        let Recovered { storage, superblock, replicas, memtables, ledger, wal, extent_store, mark, unused } =
             recovered;
         let space = storage.disk().space()?;
         let mut store = Self {
             capacity: Capacity::new(space, options.reserve_bytes),
             kept_copies: KeptCopies::new(storage.disk().other_stores()?),
+            run_ends: RunEnds::find(&storage, superblock.synced(), identity.server.slot(), wal.next_batch())?,
             drives: Drives::open(storage.clone(), identity, options, mark.next_drive_segment)?,
             is_sound: false,
             indexed_bytes: segments::live_bytes(&storage)?,
@@ -180,12 +185,22 @@ impl Store {
             stats: Stats::default(),
         };
         store.reclaim(mark.freed, Vec::new(), mark.extent_store_end);
-        let mut checkpoint = store.freeze();
+        let mut checkpoint = Box::new(store.freeze().with_rows(store.run_ends.rows()));
         store.superblock.allow_now(store.checkpoint, &store.storage)?;
-        checkpoint.run(&store.storage)?;
-        store.finish_checkpoint(Box::new(checkpoint))?;
+        let was_whole = store.superblock().loss.is_none();
+        match checkpoint.run(&store.storage) {
+            Ok(()) => store.finish_checkpoint(checkpoint),
+            Err(error) if error.is_full() && store.superblock.notes().is_some() && !options.is_backup => {
+                // A checkpoint that the last run did not finish may have taken the room.
+                store.reclaim(if was_whole { unused } else { Vec::new() }, Vec::new(), mark.extent_store_end);
+                store.stall(StoreWork::Checkpoint(checkpoint), &error);
+            }
+            Err(error) => return Err(error),
+        }
         store.segment_checker = segments::check(&store.storage, &mut store.superblock)?;
-        run_ends::note_end(&store.storage, store.superblock(), identity.server.slot(), store.next_batch())?;
+        if store.superblock().loss.is_some() {
+            store.run_ends.withdraw(&store.storage)?;
+        }
         store.begin_run()?;
         for (inode, stripes) in store.damaged.iter().filter(|(_, stripes)| !stripes.is_empty()) {
             store.storage.report_bad_fragments(*inode, stripes.clone());
@@ -208,8 +223,10 @@ impl Store {
 
     fn notes(&self) -> Notes {
         let is_listed = self.damaged.len() <= Notes::DAMAGED_MAX;
+        // Until its first checkpoint, the next start would replay the WAL as this one has.
+        let before = self.superblock.notes().filter(|_| self.wal.is_closed());
         Notes {
-            wal_synced_below: self.wal.synced_below(),
+            wal_synced_below: before.map_or(self.wal.synced_below(), |notes| notes.wal_synced_below),
             is_unverified: self.is_unverified() || !is_listed,
             damaged: if is_listed { self.damaged.clone() } else { Vec::new() },
             last_checkpoint: Some(self.checkpoint),
@@ -229,12 +246,17 @@ impl Store {
         }
         let logged =
             LoggedRecord { serial: self.wal.serial() + 1, inode, record: record.without(&bulk), bulk };
+        let mut bytes = 0;
         if let Some(record) = self.ledger.apply(record) {
             self.replicas.update(inode, |state| {
-                state.apply(inode, record, logged.bulk.clone(), &mut self.memtables)
+                let changed = self.memtables.active().deltas().len();
+                state.apply(inode, record, logged.bulk.clone(), &mut self.memtables);
+                if self.memtables.active().deltas().len() > changed {
+                    bytes += checkpoint::inode_bytes(state.replica());
+                }
             })?;
         }
-        self.wal.append(&logged, &self.extent_store);
+        self.memtables.charge(bytes + self.wal.append(&logged, &self.extent_store));
         self.stats.records += 1;
         Ok(())
     }
@@ -272,7 +294,8 @@ impl Store {
     /// The least that [`next_batch`](Self::next_batch) can be when the store is next opened, unless it has lost a batch that
     /// is synced by now.
     pub fn synced_batches(&self) -> u64 {
-        self.wal.synced_below().saturating_add(crate::wal_batch::SKIPPED_AT_START)
+        let skipped = if self.wal.is_closed() { 0 } else { crate::wal_batch::SKIPPED_AT_START };
+        self.wal.synced_below().saturating_add(skipped)
     }
 
     /// An inode of which more has been synced since it was last returned.
@@ -308,7 +331,7 @@ impl Store {
 
     /// Where an earlier run of the server ended, if this store goes on from there.
     pub fn end_of_run(&self, boot: BootId) -> Result<Option<Synced>> {
-        run_ends::end_of(&self.storage, self.superblock(), boot)
+        self.run_ends.of(&self.storage, self.superblock(), boot)
     }
 
     /// Whether this server's copy of an inode is [forgotten](WalRecord::Forget).
@@ -604,7 +627,7 @@ impl Store {
     /// What a write that begins now may use, which leaves out the reserve.
     pub fn space(&self) -> Space {
         let (total_bytes, free_bytes) = self.flash_space();
-        let (spare_bytes, exhausted) = (self.unclaimed().spare_bytes(), !self.unclaimed().is_above_floor());
+        let (spare_bytes, exhausted) = (self.unclaimed().spare_bytes(), !self.after_rows().may_delete());
         let reclaiming = free_bytes == 0 && self.is_reclaiming();
         let (on_drives, free_on_drives) = self.drives.space();
         // Every write lands on flash.
@@ -618,31 +641,6 @@ impl Store {
     /// What each project takes.
     pub fn uses(&self) -> &sixfold_protocol::project::Uses {
         &self.replicas.uses
-    }
-
-    /// Whether anything at all may be logged: not if the reserve is nearly gone, or the disk lags far behind.
-    pub fn has_room(&self) -> bool {
-        self.unclaimed().is_above_floor()
-            && self.wal.bytes() < self.options.wal_bytes_max()
-            && self.extent_store.unwritten_bytes() < self.options.unwritten_bytes_max()
-    }
-
-    /// Whether a leader's entry may be accepted. Leaders go by the room that they last heard of, so a burst may go on into the
-    /// reserve. Its fragments must leave room for the entries that are `needed` to end it, and theirs for deletions.
-    pub fn has_room_to_accept(&self, entry: &LogEntry, is_needed: bool) -> bool {
-        let (room, fragments) = (self.unclaimed(), entry.change.runs.count() as u64);
-        // While leaders are told of room, all must pass, or they would send a large entry again and again.
-        self.has_room()
-            && (fragments == 0
-                || unless_planted!(room.spare_bytes() > 0, "accept-a-burst-down-to-the-floor", true)
-                || self
-                    .unclaimed_after(entry.weight() as u64)
-                    .may_overrun(fragments * STRIDE as u64, is_needed))
-    }
-
-    /// Whether enough of the reserve would be left for deletions, after a change with so many fragments that no quorum needs.
-    pub fn has_room_to_follow(&self, fragments: usize) -> bool {
-        self.unclaimed().may_follow((fragments * FRAGMENT) as u64)
     }
 
     /// The highest level of anything that the store has ever held. That level has begun, whatever a volume file says.
@@ -757,16 +755,18 @@ impl Store {
         self.writing_jobs -= usize::from(!work.is_read());
         match result {
             Ok(()) => self.finish(work)?,
-            Err(error) if error.is_full() => {
-                tracing::warn!(%error, "the disk is full; a write waits for room");
-                self.capacity = self.capacity.less(u64::MAX);
-                self.jobs.stall(work);
-            }
+            Err(error) if error.is_full() => self.stall(work, &error),
             Err(error) => {
                 unless_planted!(return Err(error), "count-a-failed-sync-as-done", self.finish(work)?)
             }
         }
         Ok(())
+    }
+
+    fn stall(&mut self, work: StoreWork, error: &StoreError) {
+        tracing::warn!(%error, "the disk is full; a write waits for room");
+        self.capacity = self.capacity.less(u64::MAX);
+        self.jobs.stall(work);
     }
 
     fn finish(&mut self, work: StoreWork) -> Result<()> {
@@ -781,7 +781,7 @@ impl Store {
                 self.wal.release(&self.extent_store);
                 self.count_extent_store_bytes(pack.bytes());
             }
-            StoreWork::Checkpoint(checkpoint) => self.finish_checkpoint(checkpoint)?,
+            StoreWork::Checkpoint(checkpoint) => self.finish_checkpoint(checkpoint),
             StoreWork::Drop(_) => {}
             StoreWork::Compact(_) => {
                 self.jobs.handle_compacted();
@@ -822,7 +822,8 @@ impl Store {
         let free_bytes = self.unclaimed().free_bytes();
         self.wal.bytes() >= self.options.wal_bytes.min(self.unclaimed().wal_bytes().max(1))
             || self.memtables.active().deltas().len() >= self.options.changed_inodes
-            || self.memtables.active().has_carried()
+            || self.memtables.active().is_urgent()
+            || !self.memtables.leftovers().is_empty() && self.budget() > 0
             || self.drives.unsaved().is_some_and(|(bytes, rows)| bytes > free_bytes / 4 || rows >= self.options.deleted_rows)
             // Bulk fragments take next to no room in the WAL, but may replace as many that only a checkpoint frees.
             || self.memtables.active().bulk_bytes() > free_bytes / 4
@@ -879,14 +880,16 @@ impl Store {
             self.options,
         )
         .with_ledger(self.ledger.freeze())
+        .with_leftovers(self.memtables.leftovers(), self.budget())
         .with_moved((!self.drives.is_unused()).then(|| self.drives.begin_checkpoint()))
     }
 
-    fn finish_checkpoint(&mut self, mut checkpoint: Box<Checkpoint>) -> Result<()> {
+    fn finish_checkpoint(&mut self, mut checkpoint: Box<Checkpoint>) {
         let (extent_store_end, outcome) = (checkpoint.extent_store_end(), checkpoint.take_outcome());
-        self.memtables.forget_frozen();
+        self.memtables.forget_frozen(outcome.leftovers);
         self.jobs.push(StoreWork::Compact(Some(checkpoint)));
         self.checkpoint_room = None;
+        self.wal.open();
         self.replicas.finish_checkpoint();
         self.scrubber.handle_checkpoint();
         self.repacker.handle_checkpoint(outcome.stranded_bytes);
@@ -896,7 +899,6 @@ impl Store {
         self.stats.checkpoints += 1;
         self.stats.index_writes += outcome.inodes;
         self.count_extent_store_bytes(outcome.written_bytes);
-        self.replicas.carry(&outcome.carried_inodes, &outcome.carried_holes, &mut self.memtables)
     }
 
     fn reclaim(&mut self, mut freed: Vec<Range<u64>>, unused_segments: Vec<u64>, extent_store_end: u64) {
@@ -933,10 +935,9 @@ impl Store {
     /// memtable has changed since are left out, or the old bytes would overwrite the new.
     fn rewrite(&mut self, spans: Vec<(InodeId, FragmentRange)>) -> Result<()> {
         for (inode, mut fragment_range) in spans {
-            for delta in self.memtables.deltas_of(inode) {
-                fragment_range.extents.retain(|extent| !delta.hides_any(extent.stripes.clone()));
-            }
-            if !fragment_range.extents.is_empty() && self.has_room() {
+            fragment_range.extents.retain(|extent| !self.memtables.hide_any(inode, &extent.stripes));
+            if !fragment_range.extents.is_empty() && self.has_room_to_store(fragment_range.fragments.count())
+            {
                 self.log(inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }))?;
             }
         }
@@ -955,7 +956,10 @@ impl Store {
 
     /// The same if so many more bytes go to the WAL.
     fn unclaimed_after(&self, wal_bytes: u64) -> Capacity {
-        let fragment_bytes = self.memtables.unwritten_bytes() + self.extent_store.unwritten_bytes();
-        self.capacity.less(fragment_bytes + self.wal.claimed_bytes(wal_bytes, &self.options))
+        if self.wal.is_closed() {
+            return self.capacity.less(u64::MAX);
+        }
+        let claimed_bytes = self.memtables.unwritten_bytes() + self.extent_store.unwritten_bytes();
+        self.capacity.less(claimed_bytes + self.wal.claimed_bytes(wal_bytes, &self.options))
     }
 }

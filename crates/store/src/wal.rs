@@ -40,6 +40,8 @@ pub(crate) struct Wal {
     serial: u64,
     /// Whether records that nobody waits for get a batch of their own.
     draining: bool,
+    /// Both files may have records that the index lacks, so nothing is written.
+    is_closed: bool,
     gathering: Group,
     /// The emptied buffers of the last batch, in which the batch after the gathering one will gather.
     spare: Group,
@@ -80,6 +82,7 @@ impl Wal {
             firsts,
             serial: 0,
             draining: false,
+            is_closed: true,
             gathering: Group::default(),
             spare: Group::default(),
             writing: None,
@@ -89,7 +92,17 @@ impl Wal {
         }
     }
 
-    pub(crate) fn append(&mut self, logged: &LoggedRecord, extent_store: &ExtentStore) {
+    /// Takes note that the index has all that was replayed.
+    pub(crate) fn open(&mut self) {
+        self.is_closed = false;
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    /// Returns the record's size.
+    pub(crate) fn append(&mut self, logged: &LoggedRecord, extent_store: &ExtentStore) -> u64 {
         assert_eq!(logged.serial, self.serial + 1);
         self.serial = logged.serial;
         let waiter = (!matches!(logged.record, WalRecord::Committed(_)))
@@ -97,14 +110,16 @@ impl Wal {
         let address = logged.bulk.first().and_then(|span| Some(span.addresses()?.start));
         self.unsynced.extend(waiter.map(|waiter| (waiter, 1 + u8::from(address.is_some()))));
         let add_to = |group: &mut Group| {
+            let before = group.records.len();
             wal_batch::push(logged, &mut group.records);
             group.waiters.extend(waiter);
+            (group.records.len() - before) as u64
         };
         if address.is_none() && !self.held.contains_key(&logged.inode) {
             return add_to(&mut self.gathering);
         }
         let mut group = Group::default();
-        add_to(&mut group);
+        let bytes = add_to(&mut group);
         let (record, fragments) =
             (Some(Held::Record(group)), address.map(|address| Held::Fragments(address, waiter)));
         let order = match logged.record.can_be_forgotten() {
@@ -113,6 +128,7 @@ impl Wal {
         };
         self.held.entry(logged.inode).or_default().extend(order.into_iter().flatten());
         self.release_inode(logged.inode, extent_store);
+        bytes
     }
 
     /// Lets go of the records that no longer wait for the extent store.
@@ -174,14 +190,14 @@ impl Wal {
 
     pub(crate) fn drain(&mut self) -> bool {
         self.draining = true;
-        self.writing.is_none() && self.gathering.records.is_empty()
+        self.is_closed || self.writing.is_none() && self.gathering.records.is_empty()
     }
 
     /// If it `is_last` before a pause, the batch need have no record that anybody waits for.
     pub(crate) fn poll_batch(&mut self, is_last: bool, options: &Options) -> Option<WalBatch> {
         let is_due = !self.gathering.waiters.is_empty()
             || (self.draining || is_last) && !self.gathering.records.is_empty();
-        if self.writing.is_some() || !is_due {
+        if self.is_closed || self.writing.is_some() || !is_due {
             return None;
         }
         self.growing_bytes = self.next_growth_bytes(0, options);

@@ -17,6 +17,7 @@
 - [The reason for a server's end was not its last line](fatal-reason-was-not-the-last-line.md)
 - [A salvage forecast no loss from stores that had lost their fragments](forecast-ignores-damage.md)
 - [A salvage that left a set empty forecast no loss](forecast-of-an-empty-set.md)
+- [The manual's steps left drives out, and did not fit the package](guides-ignore-drives-and-the-package.md)
 - [`heal` waited without saying why](heal-does-not-say-why.md)
 - [Opening a backup in place destroyed a version, and three smaller faults](in-place-open-destroys-a-version.md)
 - [One credential could take more memory than a server had](limits-beyond-the-memory.md)
@@ -28,6 +29,7 @@
 - [Metrics that idle sockets could silence](metrics-server.md)
 - [A server of 0.2.0 did not learn that it was too old](old-server-runs-on.md)
 - [`backup open` reported success for a backup that was not whole](partial-backup-reports-success.md)
+- [A refused seal left a part of the tree immutable](refused-seal-seals-half.md)
 - [A server that was restarted at once found its port taken](restart-finds-its-port-taken.md)
 - [The guide's loop restarted the next server although `heal` had failed](restart-loop-goes-on.md)
 - [`volume show` published a slip in the volume file](show-publishes-a-hand-edit.md)

@@ -5,6 +5,7 @@
 
 - [Three bugs after a lost page lease](after-a-lost-page-lease.md)
 - [Binds that outlast their mount point, or their file's name](binds.md)
+- [A truncation that was under way could be seen on one machine, and then missed on another](cut-seen-then-missed.md)
 - [A read on a dead mount got `EPERM`](dead-mount-says-not-permitted.md)
 - [Before Linux 6.18, `syncfs` saved neither writes nor stores](early-syncfs.md)
 - [What an attempt to break the fence found](gaps-in-the-fence.md)
@@ -17,6 +18,7 @@
 - [Positions stayed wrong after appends had overlapped](racing-appenders.md)
 - [A restart let a running program be overwritten](restart-forgets-a-running-program.md)
 - [Calls on a mapped file take over a second on busy cores](slow-turns-on-busy-cores.md)
+- [A kernel goes on showing a sealed tree that is gone](stale-sealed-tree.md)
 - [A store vanished after another thread's copy or hole](store-after-copy-or-hole.md)
 - [Stores without the lease were lost, and hung a truncation](stores-without-a-lease.md)
 - [Another build of Linux 7.3 failed tests that had passed](two-builds-of-one-kernel.md)
@@ -39,7 +41,6 @@
 - [Hidden writes from mappings deadlocked two machines](covers-wait-for-each-other.md)
 - [A writer that was cut off overwrote a running program](cut-off-writer-overwrites-a-running-program.md)
 - [A reader that missed a file's home never recalled another machine's mapping](cut-reader-never-recalls-a-mapping.md)
-- [A truncation that was under way could be seen on one machine, and then missed on another](cut-seen-then-missed.md)
 - [Another machine's truncation zeroed bytes that were already in a pipe](cut-zeroes-a-pipe.md)
 - [One `stat` in a deep tree froze a whole mount](deep-folder-freezes-mount.md)
 - [A working directory kept its old parent if the new path was hard to walk](deep-move.md)
@@ -51,8 +52,10 @@
 - [After `umount -f`, mappings keep their old bytes](forced-unmount-keeps-old-pages.md)
 - [One unmapped id in an access list shut everybody out](foreign-id-in-list-locks-folder.md)
 - [A restarted server forgot the time that it had granted for a sweep](forgotten-sweep-time.md)
+- [Requests about snapshots and sealed files went their own way](frozen-requests-pass-the-meter.md)
 - [Two kinds of call waited for a refresh that could not come](futile-refresh.md)
 - [After a mount has been out of touch](gaps-in-notices.md)
+- [Handles of live files gave `ESTALE`](handles-go-stale.md)
 - [A hidden caller's truncation kept a mapped file from other machines for 5 s](hidden-truncation-keeps-its-lease.md)
 - [A hidden caller's `ftruncate` was refused on one machine](hidden-truncation.md)
 - [A hidden `utimensat` waited 10 s](hidden-utimensat.md)
@@ -151,6 +154,7 @@
 - [The mount of a subfolder did not wait for its set](subfolder-mount-gives-up-at-boot.md)
 - [`stat` left out stores that `read` showed](tar-archives-mapped-file-as-a-hole.md)
 - [A brief shortage of threads hung large reads for good](thread-shortage.md)
+- [A timer's signal kept `copy_file_range` from ever returning](timer-starves-a-copy.md)
 - [A handled signal failed a slow write on a hard mount, with all servers up](timer-starves-a-hard-write.md)
 - [An asynchronous write was taken for its thread's next one](torn-asynchronous-write.md)
 - [A truncation's turn waited for a long write, and for another set's outage](turns-wait-too-long.md)

@@ -12,6 +12,8 @@
 
 - [One lie about one inode stopped a set in which nobody had restarted](a-fork-stops-a-running-set.md)
 - [A server remembered a commit that another set had lost](a-server-remembers-a-lost-commit.md)
+- [`backup open` spoiled snapshots that its folders had](backup-open-spoils-snapshots.md)
+- [`backup open` called a backup whole without reading it](backup-open-vouches-unread.md)
 - [A backup that was copied over the data folders restored nothing](backup-over-a-store.md)
 - [Four faults that stay](beyond-a-salvage.md)
 - [Creates failed when the counter's numbers were of no use](creates-without-the-counter.md)
@@ -80,5 +82,6 @@
 - [A restored set let an old name overwrite a moved file](unsure-restore.md)
 - [After a power cut, `rm` and `mv` failed while another set was down](unsure-set.md)
 - [An upgrade stalled on what 0.2.0 had kept aside](upgrade-stalls-on-an-old-aside.md)
+- [After a restore, a replaced directory took its name back](victim-takes-the-name-back.md)
 - [Mounts read past a write that one server still had](write-kept-aside.md)
 - [Wrong folders on one set cost another its names](wrong-folders-cost-a-sound-set-its-names.md)

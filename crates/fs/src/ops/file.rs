@@ -14,6 +14,7 @@ use sixfold_protocol::timing::REFILL_WAIT_MAX;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
 use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, STRIPE, WallTime, unless_planted};
 
+use super::charges::{Hole, charge_for_hole};
 use super::directory::entries_if_few;
 use super::view::refuse;
 use super::{Edit, Operation, Step, View};
@@ -237,7 +238,7 @@ impl Write {
                 (inode.need(ragged_ends(start..end)), inode.count_allocated(touched.clone()));
             let stripes = attrs.stripes.saturating_add(touched.end - touched.start - ends.and(rewritten)?);
             if stripes > attrs.stripes && !matches!(room, Growth::Slight) {
-                inode.check_quota()?;
+                inode.check_quota(stripes)?;
             }
             inode.overwrite(start, self.data.clone());
             store_contents(inode, Attrs { stripes, mode, ..attrs }, attrs.size.max(end));
@@ -331,7 +332,7 @@ impl SetAttrs {
         if let Some(size) = self.size {
             // Stores through a mapping cannot be refused, so a file gets no room for them.
             if size > inode.file()?.size {
-                inode.check_quota()?;
+                inode.check_quota(stripes_of(0..checked_size(size)?).end)?;
             }
             attrs = zero(inode, checked_size(size)?..u64::MAX, attrs)?;
             attrs = store_contents(inode, attrs, size);
@@ -430,7 +431,7 @@ impl Operation for Allocate {
         let mut attrs = Attrs { mode: inode.permission()?.mode_after_write()?, ..attrs };
         let end = checked_size(self.bytes.end)?;
         if !self.zero || !self.keep_size && end > attrs.size {
-            inode.check_quota()?;
+            inode.check_quota(stripes_of(0..end).end)?;
         }
         if self.zero {
             attrs = zero(inode, self.bytes.clone(), attrs)?;
@@ -478,10 +479,8 @@ fn zero(inode: &mut View, bytes: Range<u64>, attrs: Attrs) -> Step<Attrs> {
     let freed = old_edges.and(freed)?;
     let counts = edges.clone().map(|edge| inode.count_allocated(stripes_of(edge)));
     let counts = counts.into_iter().collect::<Step<Vec<_>>>()?;
-    // An edge is written anew, and only repacking frees its old place.
-    if freed == 0 && counts.iter().any(|count| *count > 0) {
-        inode.check_room(Growth::Slight)?;
-    }
+    let is_whole_file = hole == stripes_of(0..size);
+    charge_for_hole(inode, Hole { freed, edges: counts.iter().sum(), is_whole_file })?;
     // Zeroing part of a hole must not make it take space.
     for (edge, _) in edges.into_iter().zip(counts).filter(|(_, count)| *count > 0) {
         inode.overwrite(edge.start, vec![0; (edge.end - edge.start) as usize].into());
@@ -495,6 +494,9 @@ fn store_contents(inode: &mut View, attrs: Attrs, size: u64) -> Attrs {
     let (stripes, mtime) = (attrs.stripes.min(stripes_of(0..size).end), inode.wall());
     let revision = attrs.revision.wrapping_add(attrs.may_be_running().into());
     let client = inode.caller();
+    if let Some(before) = inode.state().attrs().filter(|before| before.stripes != stripes) {
+        inode.note_stripes(&before, stripes);
+    }
     inode.state_mut().scribe.note(client);
     let own = inode.state().extender.filter(|it| it.client == client);
     inode.state_mut().extender = if size > attrs.size { Some(Extender { client }) } else { own };

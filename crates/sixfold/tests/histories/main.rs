@@ -25,7 +25,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 use std::{env, fs};
 
-use crate::call::{Call, Outcome, Record};
+use crate::call::{Call, Outcome, Record, Rings};
 use crate::plan::{MOUNTS, Round};
 use crate::support::Cluster;
 use crate::trial::{Subject, Verdict};
@@ -70,6 +70,31 @@ fn so_is_every_history_of_mapped_stores_copies_and_asynchronous_calls() {
         (round, verdicts)
     });
     assert!(!tallies.contains(&0), "a kind of call was never made");
+}
+
+fn run_with_rings(rings: Rings) {
+    if !asynchronous_io::has_rings() {
+        return;
+    }
+    let cluster = Cluster::up(&format!("--sets 1 --io-uring --mounts {MOUNTS}"));
+    let subject = Subject::Cluster(cluster.dir.clone());
+    run_rounds("rings", 0, 10, |seed| {
+        let mut round = Round::draw_for_bytes(seed);
+        round.trials.iter_mut().for_each(|trial| trial.rings = rings);
+        let verdicts = trial::run(&subject, &round, |_| ());
+        (round, verdicts)
+    });
+}
+
+#[test]
+fn so_is_every_history_with_a_rings_writes() {
+    run_with_rings(Rings::Write);
+}
+
+#[test]
+#[ignore = "known issue: ring-tears"]
+fn so_is_every_history_with_a_rings_reads_too() {
+    run_with_rings(Rings::WriteAndRead);
 }
 
 /// With `eager`, even a file's second write returns early. A mount that has lost its lock keeps no such promise, so none is paused for long.

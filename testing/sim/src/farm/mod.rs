@@ -14,6 +14,7 @@ mod errands;
 mod everyday;
 mod failover;
 mod freeing;
+mod full_sets;
 mod hand_overs;
 mod hard_waits;
 mod holes;

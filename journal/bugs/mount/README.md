@@ -16,6 +16,7 @@
 - [A file's new owner was refused](new-owner-refused.md)
 - [Plain calls were taken for hidden ones](plain-calls-taken-for-hidden.md)
 - [Positions stayed wrong after appends had overlapped](racing-appenders.md)
+- [With two servers down, reads missed another machine's stores](reads-pass-unsaved-stores.md)
 - [A restart let a running program be overwritten](restart-forgets-a-running-program.md)
 - [Calls on a mapped file take over a second on busy cores](slow-turns-on-busy-cores.md)
 - [A kernel goes on showing a sealed tree that is gone](stale-sealed-tree.md)
@@ -117,7 +118,6 @@
 - [Bytes that `read` put into a shared mapping were lost](read-into-mapping.md)
 - [Readers starved the truncation of a large sparse file](readers-starve-truncation.md)
 - [Reading /proc could deadlock the mount](reading-proc-deadlocks.md)
-- [With two servers down, reads missed another machine's stores](reads-pass-unsaved-stores.md)
 - [A mount without privilege stopped following a file that had been renamed](refresher-lost-the-path.md)
 - [An append through `fdopen` got `EINTR`, and `stdio` dropped its buffer](refused-append.md)
 - [The rest of a long write was refused, and landed all the same](refused-rest-of-a-write-lands.md)

@@ -1,6 +1,6 @@
 # The simulator demanded reads of three fragments
 
-**Found by** new seeds. It was their commonest failure: 5 of the first 9 in 5,000, and seed 9200674.
+**Found by** new seeds. It was their commonest failure: 5 of the 8 in 5,000, and seed 9200674. We traced four of these by their messages, and judged two by their faults.
 
 **How it showed.** A call stalled "with one server down". Each run had the same three copies missing: one server had missed a commit, as any may, a second had lost it with its disk's last syncs, and a third was away.
 

@@ -478,8 +478,13 @@ fn a_drive_is_not_drained_while_it_has_pieces_that_no_checkpoint_has_saved() {
     }
     rig.bays[0].set_draining(true);
     assert!(rig.store.drives()[0].held_bytes > 0);
-    let seconds = (0..60).take_while(|_| !(rig.pass(1), rig.store.drives()[0].is_drained).1).count();
-    assert!(seconds < 15, "{seconds}");
+    // A store that is quiet would save the pieces at once.
+    let is_drained = (0..15).any(|_| {
+        write_file(&mut rig.store, OTHER, 0..1);
+        rig.pass(1);
+        rig.store.drives()[0].is_drained
+    });
+    assert!(is_drained);
     rig.bays[0].swap(None);
     rig.pass(60);
     rig.assert_whole();

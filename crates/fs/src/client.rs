@@ -36,7 +36,9 @@ use crate::file_locks::FileLocks;
 use crate::identity::Identity;
 use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
-use crate::ops::{Allocate, ContestPageLease, Op, Operation, Output, Pass, Request, SetAttrs, Stat};
+use crate::ops::{
+    Allocate, ContestPageLease, Op, Operation, Output, Pass, RecallPageLease, Request, SetAttrs, Stat,
+};
 use crate::retries::Retries;
 use crate::sequences::Sequences;
 use crate::transaction::{self, Coordinator, Errand, FarVotes};
@@ -268,9 +270,9 @@ impl Client {
 
     /// Runs a request, clearing away any abandoned transaction that blocks it, and waiting for room that is on its
     /// way. That wait is here and not in the inode's queue, so that it holds no lock and outlasts a forwarded request.
-    pub(crate) async fn send(&self, inode: InodeId, request: Request) -> Result<Output> {
+    pub(crate) async fn send(&self, inode: InodeId, mut request: Request) -> Result<Output> {
         let (mut waited, mut retries, mut last_blocker) = (Duration::ZERO, Retries::default(), None);
-        let mut saved_at = None;
+        let (mut saved_at, began) = (None, self.now());
         loop {
             match self.send_once(inode, request.clone()).await {
                 Err(Error::Conflict(Conflict::Blocked(intent))) => {
@@ -286,8 +288,10 @@ impl Client {
                 }
                 Err(Error::Conflict(Conflict::Forgotten(_))) => retries.next(self, inode).await?,
                 Err(Error::Conflict(Conflict::PageLease)) => {
-                    if !self.is_read_only() && self.is_writable(inode.set()) {
-                        // The next try finds out what has come of this.
+                    // The next try finds out what has come of this.
+                    if self.is_read_only() {
+                        _ = Box::pin(self.apply_once(inode, RecallPageLease)).await;
+                    } else {
                         Box::pin(self.lapse_locks_if_split(inode)).await;
                         _ = Box::pin(self.apply_once(inode, ContestPageLease)).await;
                     }
@@ -297,6 +301,9 @@ impl Client {
                         retries.note_progress();
                     }
                     retries.next(self, inode).await?;
+                }
+                Err(Error::Conflict(Conflict::Unsaved(lease))) if request.passed_lease != Some(lease) => {
+                    request.passed_lease = Box::pin(self.outwait_lease(inode, lease, began)).await?;
                 }
                 Err(Error::Log(lack @ (LogError::Full(set) | LogError::Reclaiming(set)))) => {
                     let is_coming =
@@ -334,9 +341,11 @@ impl Client {
 
     /// A request is validated here too, because a server would end the session of a client that forwarded a bad one.
     pub(crate) async fn send_once(&self, inode: InodeId, mut request: Request) -> Result<Output> {
-        if !self.is_saving && self.is_behind_writes(inode, &request.op) {
-            Box::pin(self.end_writes(inode)).await;
-        }
+        let _precedence = match !self.is_saving && self.is_behind_writes(inode, &request.op) {
+            true => Box::pin(self.follow_writes(inode, &request.op)).await?,
+            false => None,
+        };
+        let empties = request.op.new_size() == Some(0);
         for &set in self.rests_on.iter().filter(|set| **set != inode.set()) {
             request.dependencies.insert(set, self.positions(set));
         }
@@ -373,6 +382,8 @@ impl Client {
         if answer.as_ref().is_err_and(Error::is_unknown) {
             // The change may have landed, and its author gets no notice.
             self.doubt(inode);
+        } else if empties && answer.is_ok() {
+            self.note_emptied(inode);
         }
         answer
     }

@@ -41,8 +41,10 @@ pub struct InodeState {
     pub page_holder: Option<PageHolder>,
     /// Who has last extended the file, unless another client has changed its contents since.
     pub extender: Option<Extender>,
-    /// Who has last changed the contents, if the file [`writes_behind`](Attrs::writes_behind).
+    /// Whose [early writes](Attrs::writes_behind) may land.
     pub scribe: Scribe,
+    /// What the file may write again although its project is over its quota.
+    pub refill: Option<Box<Refill>>,
     /// Only a set's counter of inode numbers has this.
     pub numbering: Option<Box<Numbering>>,
     /// Sums up the items that list the inode's names.
@@ -109,6 +111,12 @@ impl InodeState {
     /// Whether a file lock is held or waited for by a client that has not fallen silent.
     pub fn is_locked(&self) -> bool {
         self.file_locks > self.lapsed_locks.unwrap_or(0)
+    }
+
+    /// Whether a client has the [write lease](crate::behind).
+    pub(crate) fn may_lack_writes(&self) -> bool {
+        let is_held = self.page_holder.is_some_and(|holder| holder.holds_writes);
+        sixfold_protocol::unless_planted!(is_held, "behind-stat-past-the-lease", false)
     }
 
     /// The attributes, if the inode is alive.
@@ -178,6 +186,16 @@ impl InodeState {
 pub struct Extender {
     /// The client.
     pub client: ClientId,
+}
+
+/// Data that a file has given up while its project was over its quota. Until the project is below that, nobody else can have
+/// taken the room, so the file may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Refill {
+    /// How many stripes the file had.
+    pub stripes: u64,
+    /// When it gave them up.
+    pub since: WallTime,
 }
 
 /// An inode passes through these once, in order.
@@ -250,6 +268,8 @@ pub struct Attrs {
     pub seal: Seal,
     /// Writes may be answered before they are saved. What is made in a directory inherits this.
     pub writes_behind: bool,
+    /// A seal is [being prepared](crate::ops::PrepareSeal), and may yet be refused.
+    pub is_being_sealed: bool,
 }
 
 impl Attrs {
@@ -276,7 +296,13 @@ impl Attrs {
             turn: TurnId(0),
             seal: Seal::None,
             writes_behind: false,
+            is_being_sealed: false,
         }
+    }
+
+    /// Whether it has a seal, or is about to get one.
+    pub fn is_closed(&self) -> bool {
+        self.seal != Seal::None || self.is_being_sealed
     }
 
     /// Whether any machine can have run the file as a program.

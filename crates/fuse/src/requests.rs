@@ -11,20 +11,23 @@ use std::sync::{Arc, OnceLock, mpsc};
 
 use bytes::Bytes;
 use fuser::*;
+use futures::future::OptionFuture;
 use sixfold_fs::NewInode;
 use sixfold_fs::behind::Writer;
 use sixfold_fs::inode::{FileLock, Kind};
 use sixfold_fs::ops::Seal;
 
 use crate::caller::Requester;
+use crate::clearances::CLEARANCE;
 use crate::dispatch::{Dispatcher, bytes};
-use crate::exports::is_for_handle;
+use crate::exports::{HandleReply, is_for_handle};
 use crate::fd_keeper::{MAY_PASS, Question};
 use crate::frozen::is_frozen;
 use crate::lost_locks::HAS_LOST_LOCK;
 use crate::ops::{Piece, Position, SetLock, WHOLE_FILE, new_inode};
 use crate::order::Lock;
-use crate::quotas::{QUOTA, QuotaReply, parse_order};
+use crate::publishing::Publishing;
+use crate::quotas::QUOTA;
 use crate::reply::{DirectRead, PageIn};
 use crate::sealed::Timed;
 use crate::snapshots::{is_folder, or_folder};
@@ -62,8 +65,8 @@ impl Filesystem for Requests {
     }
 
     fn statfs(&self, request: &Request, ino: INodeNo, reply: ReplyStatfs) {
-        let ino = if is_frozen(ino) { INodeNo::ROOT } else { ino };
-        self.on_inode("statfs", request, ino, reply, |inode| self.mount.clone().space(inode, request.pid()));
+        let ino = if self.mount.is_in_a_snapshot(ino) { INodeNo::ROOT } else { ino };
+        self.on_node("statfs", request, ino, reply, |inode| self.mount.clone().space(inode, request.pid()));
     }
 
     // Names.
@@ -74,7 +77,7 @@ impl Filesystem for Requests {
         }
         let caller = Requester::of(request);
         if is_for_handle(name) {
-            return self.on_name("lookup", request, (dir, name), reply, |at| self.mount.clone().lookup_handle(at, caller.thread));
+            return self.on_name("lookup", request, (dir, name), HandleReply(reply), |at| self.mount.clone().lookup_handle(at, caller.thread));
         }
         if is_folder(dir, name) {
             return self.on_name("lookup", request, (dir, name), reply, |at| or_folder(self.mount.clone().lookup(at, caller)));
@@ -132,7 +135,11 @@ impl Filesystem for Requests {
             return reply.error(Errno::EXDEV);
         }
         let (inode, caller) = (self.mount.nodes.inode(ino), Requester::of(request));
-        self.on_name("link", request, (dir, name), reply, |at| self.mount.clone().link(inode, ino, at, caller));
+        let gate = OptionFuture::from(self.mount.gate("link", ino, caller));
+        self.on_name("link", request, (dir, name), reply, |at| {
+            let link = self.mount.clone().link(inode, ino, at, caller);
+            async move { gate.await.transpose()?; link.await }
+        });
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -155,6 +162,10 @@ impl Filesystem for Requests {
         if self.mount.seal_of(to_dir) != Seal::None {
             return reply.error(Errno::EPERM);
         }
+        if self.mount.seal_of(dir) != Seal::None {
+            let to = self.mount.nodes.inode(to_dir);
+            return self.on_inode("rename", request, dir, reply, |from| self.mount.clone().refuse_move(from, to));
+        }
         self.on_name("rename", request, (dir, name), reply, |from| {
             self.mount.clone().rename(from, self.place(to_dir, to_name), flags, Requester::of(request))
         });
@@ -164,7 +175,7 @@ impl Filesystem for Requests {
 
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         if is_frozen(ino) {
-            return self.getattr_frozen(ino, reply);
+            return self.getattr_frozen(request, ino, reply);
         }
         if self.mount.kernel.is_keeper(request.pid()) {
             return self.on_inode("stat", request, ino, reply, |inode| ready(self.mount.keepers_reply(inode, ino)));
@@ -174,6 +185,8 @@ impl Filesystem for Requests {
             let (mount, caller) = (self.mount.clone(), Requester::of(request));
             async move {
                 let attr = mount.clone().stat(inode, ino, caller, handle.is_some()).await?;
+                mount.note_stat(inode, ino, caller);
+                let attr = mount.show_mode(inode, attr, caller).await?;
                 mount.squash_check(inode, attrs::kind(attr.kind), caller).await.map(|()| attr)
             }
         };
@@ -226,6 +239,10 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool,
         reply: ReplyEmpty,
     ) {
+        if name == CLEARANCE {
+            self.mount.clearances.note(Requester::of(request), self.mount.inode_behind(ino), value);
+            return reply.error(Errno::ENODATA);
+        }
         self.on_inode("setxattr", request, ino, reply, |inode| {
             self.mount.clone().set_xattr(Requester::of(request), inode, ino, bytes(name), Bytes::copy_from_slice(value), flags)
         });
@@ -323,20 +340,17 @@ impl Filesystem for Requests {
         });
     }
 
-    /// The kernel has written its pages back by now.
     fn fsync(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         if is_frozen(ino) {
             return reply.ok();
         }
         let mount = self.mount.clone();
-        self.on_inode("fsync", request, ino, reply, |inode| async move {
-            let written = mount.client.save_writes(inode).await;
-            mount.await_stores(ino).await.and(written.map_err(Into::into))
-        });
+        self.on_inode("fsync", request, ino, reply, |_| async move { mount.save_before(Publishing::Fsync(ino)).await });
     }
 
     fn syncfs(&self, request: &Request, ino: INodeNo, reply: ReplyEmpty) {
-        self.on_inode("fsync", request, ino, reply, |_| self.mount.clone().save_all_stores());
+        let mount = self.mount.clone();
+        self.on_inode("fsync", request, ino, reply, |_| async move { mount.save_before(Publishing::Syncfs).await });
     }
 
     fn poll(
@@ -362,9 +376,8 @@ impl Filesystem for Requests {
         if command == crate::orders::ORDER {
             return self.on_order(request, ino, argument, reply);
         }
-        if command == QUOTA && let Some(order) = parse_order(argument) {
-            let caller = Requester::of(request);
-            return self.on_inode("quota", request, ino, QuotaReply(reply), |dir| self.mount.clone().obey_quota(dir, order, caller));
+        if command == QUOTA {
+            return self.on_quota(request, ino, argument, reply);
         }
         if command == HAS_LOST_LOCK && self.locks.has_lost(self.mount.nodes.inode(ino), handle) {
             return reply.ioctl(0, &[]);
@@ -395,7 +408,7 @@ impl Filesystem for Requests {
         let (locks, mount) = (self.locks.clone(), self.mount.clone());
         self.on_inode("close", request, ino, reply, |inode| async move {
             mount.client.close_writer(inode, Writer(handle.0)).await;
-            let released = locks.release(inode, handle).await;
+            let released = locks.release(inode, ino, handle).await;
             mount.outlast_stores(ino).await;
             mount.exits.forget(handle);
             released
@@ -426,7 +439,7 @@ impl Filesystem for Requests {
             return reply.ok();
         }
         self.mount.tree.close_directory(ino);
-        self.on_inode("closedir", request, ino, reply, |dir| self.locks.clone().release(dir, handle));
+        self.on_inode("closedir", request, ino, reply, |dir| self.locks.clone().release(dir, ino, handle));
     }
 
     // File locks. The kernel's ranges include their last byte.

@@ -59,6 +59,8 @@ use crate::outgoing::Outgoing;
 
 /// The servers needed for each [`Mode`](sixfold_protocol::message::Mode).
 pub(crate) const QUORUMS: [usize; 2] = [READ_QUORUM, WRITE_QUORUM];
+/// The room that a disk must have for [`Growth::Early`], from a small disk to a large one. The least takes all that one client can have unsaved.
+const EARLY_MARGIN: Range<u64> = 64 << 20..1 << 30;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum State {
@@ -112,6 +114,8 @@ pub(crate) struct Session {
     participation: Participation,
     /// The latest era that the server has announced.
     era: Era,
+    /// The latest that it has as a snapshot, or that may become one.
+    last_snapshot: Option<Era>,
     /// The run of the server, once it has told this connection.
     boot: Option<BootId>,
     /// Too many stores of its set lack what this client has seen.
@@ -139,6 +143,8 @@ pub(crate) struct Session {
     rejected: Option<String>,
     space: Option<Space>,
     overdrawn: Option<Box<sixfold_protocol::project::Overdrawn>>,
+    /// When it began to say that a project may get no more data, unless it did so from the first.
+    overdrawn_since: std::collections::BTreeMap<sixfold_protocol::id::ProjectId, Instant>,
 }
 
 impl Session {
@@ -225,6 +231,10 @@ impl Session {
         self.space.is_none_or(|space| match growth {
             Growth::Data => space.free_bytes > 0,
             Growth::Stream => space.free_bytes > 0 && !space.holds_streams,
+            Growth::Early => {
+                let margin = (space.total_bytes / 64).clamp(EARLY_MARGIN.start, EARLY_MARGIN.end);
+                space.free_bytes >= margin && space.spare_bytes >= EARLY_MARGIN.start && !space.holds_streams
+            }
             Growth::Slight => space.spare_bytes > 0,
         })
     }
@@ -314,6 +324,11 @@ impl Sessions {
         let mut eras: [Era; SET_SIZE] = std::array::from_fn(|slot| self[set.server(slot)].era);
         eras.sort_unstable();
         eras[SET_SIZE - 2]
+    }
+
+    /// Whether a set may have a snapshot of this era or a later one. One server alone may have old news.
+    pub(crate) fn has_snapshot_from(&self, set: SetId, era: Era) -> bool {
+        self.answering(set).filter(|session| session.last_snapshot >= Some(era)).nth(1).is_some()
     }
 
     pub(crate) fn grow(&mut self, sets: usize) {

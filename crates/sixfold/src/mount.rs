@@ -102,6 +102,11 @@ pub(crate) struct Args {
     // better served by an error than by a window that hangs. Turn it on for render nodes. See journal/decisions/hard-mounts.md.
     #[arg(long)]
     hard: bool,
+    /// For a machine that runs Samba or NFS-Ganesha. Refuse what those would get wrong, as the manual's page on gateways says.
+    // Gains that NFS can serve files with access lists, and that Samba replaces and deletes nothing by mistake. Off because root then
+    // sees narrower modes, and a rename can be refused. Turn it on for a gateway's mount. See journal/decisions/gateways.md.
+    #[arg(long)]
+    gateway: bool,
     /// For how long to keep trying before mounting, if too few servers answer [default: 60, or for ever with --hard].
     #[arg(long, value_name = "SECONDS", env = PATIENCE_VARIABLE)]
     wait_for_servers: Option<u32>,
@@ -191,6 +196,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         machine: args.machine.clone().unwrap_or_default(),
         is_backup: args.opened_backup,
         hard: args.hard,
+        is_gateway: args.gateway,
     };
     // `fuser` frees a buffer of 16 MiB after its handshake, and then asks for another, zeroed. If the allocator still had
     // the first, it would write those zeroes itself, and all 16 MiB would stay resident.
@@ -231,12 +237,13 @@ pub(crate) fn run(args: &Args) -> Result<()> {
             (leave(args, &unmounter).inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))), Some(signal))
         }
     };
-    unmounter.end_mappings(SAVE_WITHIN);
+    let is_saved = unmounter.save_everything(SAVE_WITHIN);
     logging::hush();
     // `close` would drop the tasks, and so fail their system calls at once. A forwarded write could then be reported as
     // failed while it was still on its way to a home, and take effect afterwards.
     connection.leave();
     outcome.with_context(|| format!("the mount at {at} did not end cleanly"))?;
+    ensure!(is_saved, "the mount at {at} has stopped with writes or stores that the servers have not taken");
     // A service must come back after a stray signal, but not after `umount`.
     if let Some(signal) = signal.filter(|_| args.stay_in_place) {
         signal_hook::low_level::emulate_default_handler(signal)?;

@@ -18,6 +18,7 @@
 - `early-erofs`: A change of names right after an `EROFS` does not wait 5 s for the servers. While two servers refuse connections, a change of names that begins within 0.1 s of another's `EROFS` gets its own after 0.2 s, even if they are back a second later. [The cause](../journal/bugs/room/each-refusal-waits.md).
 - `false-enospc`: A full set can give `ENOSPC` just before its room comes back. For 0.7 s after another machine has closed a file without a name, a write [does not wait](../journal/bugs/room/late-room.md) for that room. Heavy random overwrites can also meet `ENOSPC` with [a few percent of the disk dead](../journal/bugs/room/reclaiming.md).
 - `fault-beside-a-hole`: A fault can get `SIGBUS` in a hole that its machine is just punching. A fault on a page of a hole can get `SIGBUS` between the mount's answer and the return of `fallocate`. Either the file is open with `O_RDWR`, and [no thread but the puncher has had a fault in it before](../journal/bugs/mount/store-after-copy-or-hole.md). Or another machine has written into the hole meanwhile, which usually takes [a mount that is silent for 7 s](../journal/bugs/mount/after-a-lost-page-lease.md#a-truncation-hung). [What was tried](../journal/decisions/what-cuts-leave.md#a-fault-beside-a-hole).
+- `first-drive-may-be-bare`: `drive add` takes a bare mount point for a first drive on the data folder's disk. It [looks like a trial](../journal/bugs/commands/drive-commands-misjudge-folders.md), so the command only says that nothing is mounted. The files then fill that disk. It has no test yet.
 - `gateway-handles-go-stale`: NFS handles of sealed files and of files in snapshots go stale. The handle of a file in a snapshot or a sealed tree gives `ESTALE` on another gateway, or once the kernel has dropped that file. [The cause](../journal/bugs/gateways/gateway-handles-go-stale.md).
 - `hidden-calls-refused`: Reads and writes through `io_uring` get `EOPNOTSUPP`, and so do most of those of other hidden callers. A mount refuses the [calls that it cannot see](../docs/guarantees.md#hidden-callers): reads and writes through `io_uring`, another hidden caller's writes, its reads unless `kernel.io_uring_disabled` is 2, and a hidden `ftruncate` to the size that the file has just had. After a cut or a pause, such a caller's reads can get `EAGAIN` and its locks `ENOLCK`. [The reasons](../journal/decisions/refusing-rings.md).
 - `hole-beside-a-mapping`: A hole is refused in a file that another thread on the machine has mapped and could store into. `fallocate` refuses to punch or zero a range with `EOPNOTSUPP` while this machine has the file open with `O_RDWR`, once another thread here has used it through a mapping, `sendfile` or `splice`. If that first happens during the call, the hole is made and the call gets `EINTR`. [Why](../journal/bugs/mount/store-after-copy-or-hole.md).

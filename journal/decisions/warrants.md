@@ -35,3 +35,5 @@ This is reasoned, and has not been run.
 - A copy of a running store from within 10 s of its end is not behind its drives.
 - Nor is one that was taken while a kept copy lay beside the store, or a folder whose drives only earlier releases have used.
 - Six old folders that start without their drives, and get them one by one, each catch up from the other five.
+  A loss that only a drive shows could be made to wait for an operator. That was not built, since a single disk that has lied about its last syncs would then never heal.
+- A kept or damaged store that is moved away no longer holds the drives back. Hard links on each drive would, but an operator would have to remove those too. That was not built either.

@@ -3,6 +3,7 @@
 
 ## Behind a known issue or a limit
 
+- [`drive add` took a bare mount point, and `drive drain` refused a converted folder](drive-commands-misjudge-folders.md)
 - [`status` forgot the files beyond repair at a restart](status-forgets-damage.md)
 
 ## The others
@@ -12,7 +13,6 @@
 - [A backup from different moments opened, and failed its readers without a word](backup-unreadable.md)
 - [Some commands failed when they were run again](commands-not-repeatable.md)
 - [A damaged index does not raise `SixfoldDiskIsDamaged`](damaged-index-raises-no-alert.md)
-- [`drive add` took a bare mount point, and `drive drain` refused a converted folder](drive-commands-misjudge-folders.md)
 - [`evict` reported a failure while two servers were down](evict-fails-with-two-down.md)
 - [The reason for a server's end was not its last line](fatal-reason-was-not-the-last-line.md)
 - [A salvage forecast no loss from stores that had lost their fragments](forecast-ignores-damage.md)

@@ -39,7 +39,7 @@
 - `racing-names-refused`: Calls that race with another machine's moves, symlinks or `chgrp` can get `ESTALE`. With no fault, `mkdir`, `symlink`, `link`, a create, a rename, `rmdir`, `chmod` or an `open` or `chdir` in a moved directory can get `ESTALE` or `EINTR` while another machine changes that name or its group. So can any call in a directory that another machine has moved, while a slow call here has its old parent locked. Nothing has changed then. [What was tried](../journal/bugs/names/racing-names-refused.md).
 - `raise-behind-cut`: A load can get `SIGBUS` just after another machine has shortened and lengthened its file. If a machine with unsaved stores shortens a file and at once lengthens it by `ftruncate`, a fault here in that instant keeps this kernel at the smaller size for a moment. A load can then get `SIGBUS`, and a `copy_file_range` can get `EAGAIN`. What `FIONREAD` shows meanwhile is [a limit](../docs/limits.md#with-no-fault). The same can happen if this mount is paused, is cut off or cannot get a page lease while its kernel takes a smaller size. [What was tried](../journal/decisions/what-cuts-leave.md#a-raise-behind-a-cut).
 - `readers-lock-fails-in-a-split-set`: While servers cannot reach each other, a read-only credential gets no lock, nor past a dead machine's. Only a server can commit such a credential's lock, or let the lock in its way lapse. While no server reaches four peers, its lock calls fail or go on waiting, although its mount reaches all six. [Why](../journal/bugs/file-locks/dead-lock-outlasts-a-split-of-servers.md).
-- `refusals-after-a-gap`: A copy or a lock from the end can be refused if its file grew while the mount was out of touch. If a file grows while this mount is cut off or paused, a `copy_file_range` from its old end gets `EAGAIN`, also on a `hard` mount. A lock from `SEEK_END` that reaches back further than the old size gets `EINVAL`. [The cause](../journal/bugs/mount/gaps-in-the-fence.md).
+- `refusals-after-a-gap`: A copy or a lock from the end can be refused if its file grew while the mount was out of touch. If a file grows while this mount is cut off, paused or starved of processor time, a `copy_file_range` from its old end gets `EAGAIN`, also on a `hard` mount. A lock from `SEEK_END` that reaches back further than the old size gets `EINVAL`. [The cause](../journal/bugs/mount/gaps-in-the-fence.md).
 - `salvage-fills-a-rejected-disk`: A salvage that fills a rejected disk waits for an operator. If a rejected store has no room for both its kept copy and the files of the other side, the salvage does not end, and its set serves nobody. The forecast does not work out whether the room will do. [Why](../journal/bugs/room/salvage-fills-a-rejected-disk.md).
 - `samba-leaves-a-flush-unanswered`: Samba does not answer a flush that has failed. If writes to a write-behind tree are lost, Samba gives no answer to the client's flush, in place of an error. [The cause](../journal/bugs/gateways/samba-leaves-a-flush-unanswered.md). It has no test yet.
 - `samba-misses-a-replaced-name`: Samba can fail to open a name that another machine is replacing. An open through Samba can get `OBJECT_NAME_NOT_FOUND` while another machine renames a file onto that name. [The cause](../journal/bugs/gateways/samba-misses-a-replaced-name.md).

@@ -5,15 +5,16 @@ The programs were optimized debug builds, from several commits along the way. So
 
 | Test | Runs | Trials | Failed |
 |---|---|---|---|
-| Histories of mapped stores, copies and asynchronous calls | 21 | 5,100 | 1 |
-| Histories of all calls | 14 | 1,516 | 0 |
-| Histories under write-behind | 7 | 1,120 | 0 |
-| Histories of read leases | 7 | 1,764 | 0 |
+| Histories of mapped stores, copies and asynchronous calls | 23 | 5,556 | 2 |
+| Histories of all calls | 16 | 1,756 | 0 |
+| Histories under write-behind | 8 | 1,280 | 0 |
+| Histories of read leases | 8 | 2,016 | 0 |
 | Histories with a ring's reads and writes | 9 | 1,176 | 2 |
-| The modules of `posix` on races, mixed loads, sizes and truncations | 204 | | 0 |
+| The modules of `posix` on races, mixed loads, sizes and truncations | 237 | | 0 |
 
-- **A copy got `EAGAIN`,** with seed 24026. Its servers had just given up on its mount, which had not confirmed a notice. So the file grew in a gap, which is `refusals-after-a-gap`.
-  Why the mount was late is not known. They gave up after about 0.5 s, which points to missed pings. Later builds traced every notice that took over 0.45 s, and no history failed with them.
+- **A copy from the file's end got `EAGAIN`, twice.** Its mount was out of touch for a moment while the file grew, which is `refusals-after-a-gap`, with no cut and no pause. With seed 24026 the servers had given up on a notice, and we do not know why that was late.
+  With seed 2 a trace shows that the mount heeded every notice, and was only unsure of its servers, for 0.1 s. A count of zero would have been right then. But the mount cannot tell whether an append returned before the copy began, since it does not hear of a notice that was given up.
+  So these histories can still fail on cores as crowded as these.
 - **A ring's read was in both other failures.** One had the first byte from before a store, and the rest from after later appends. That is `ring-tears`. The other was not traced.
 
 A chain of forks that moved on whenever anybody listed `/proc`, at a real-time priority, did not escape its halt in two runs. So `mapper-outruns-census` still has no test.

@@ -60,8 +60,8 @@ impl Mount {
             Some(Way::Sealed(place)) => (Some(place), true),
             None => (self.tree.way_to(caller.thread, node), false),
         };
-        // The caller's own lookup has checked its rights, but the kernel keeps a sealed name for all.
-        let passes = if (place.is_none() || is_sealed) && is_squashed() {
+        // The caller's own lookup has checked its rights.
+        let passes = if place.is_none() && is_squashed() {
             self.has_way_to(inode, Some(caller)).await?
         } else if !is_confined {
             true

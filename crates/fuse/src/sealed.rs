@@ -115,8 +115,11 @@ impl Mount {
                 drop(self.nodes.with(attr.ino, |record| record.copy.as_mut()?.stop_following()));
                 Ok(Some(*attr))
             }
-            // With another node, the kernel would show the open file as deleted.
-            FileType::RegularFile | FileType::Symlink if !self.handles.is_open(inode) => {
+            // With another node, the kernel would show the open file as deleted. And only its own lookup shows that a squashed
+            // root has come by a path, and not by a handle.
+            FileType::RegularFile | FileType::Symlink
+                if !self.handles.is_open(inode) && !self.squashes_root =>
+            {
                 let access =
                     Access { attrs: self.client.stat(inode).await?, ..self.client.access(inode).await? };
                 if !self.may_skip_checks(&access) {

@@ -48,6 +48,7 @@
 - [`seal --remove` deleted another user's private folder](seal-remove-deletes-anothers-files.md)
 - [Revoking a server did not wait for the other sets](server-revoked-in-one-set.md)
 - [Four small openings](small-openings.md)
+- [The new gate kept a squashed root from sealed files that it had reached by a path](squashed-root-loses-sealed-files.md)
 - [Two processes passed for one server](two-credentials-for-a-server.md)
 - [`credential revoke` succeeded although no server had saved the revocation](unsaved-revocation.md)
 - [Three stolen credentials fool a node whose volume file is not signed](unsigned-description.md)

@@ -157,6 +157,21 @@ fn a_handle_takes_a_squashed_root_to_no_file_in_a_closed_directory() {
 }
 
 #[test]
+fn a_squashed_root_that_works_below_a_closed_folder_reads_its_sealed_files() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mount = ExtraMount::start(&cluster, &["--root-squash"]);
+    shell(&cluster.path(0, ""), "umask 022; mkdir -p home/project/tools; touch home/project/tools/sealed");
+    sixfold("seal {}", &[&cluster.path(0, "home/project/tools")]).succeeded();
+    let home = cluster.path(0, "home");
+    let script =
+        format!("chown 5 {0} && chmod 700 {0} && cat tools/sealed tools/sealed tools/sealed", home.display());
+    shell(&mount.path.join("home/project"), &script);
+}
+
+#[test]
 #[ignore = "known issue: root-squash-leaks"]
 fn a_handle_takes_a_squashed_root_to_no_directory_in_a_closed_one() {
     if !may_switch_user() {

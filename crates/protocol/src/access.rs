@@ -56,11 +56,11 @@ impl Query {
     /// The lowest role that may ask this.
     pub fn role(&self) -> Role {
         match self {
-            // A writer gets to see as much when it carries a repair.
+            // A reader must learn whether the holder of a file's lease lives. A grant shows it the file's state anyway.
             Self::Inspect(inodes)
                 if inodes.len() == 1 && !inodes[0].is_directory() && !inodes[0].is_counter() =>
             {
-                Role::Client
+                Role::ReadOnly
             }
             Self::Health
             | Self::Report(_)

@@ -115,6 +115,7 @@
 - [Bytes that were read ahead outlived their lease](read-ahead-outlives-its-lease.md)
 - [A truncation deadlocked with a read into a mapping](read-into-mapping-beside-ftruncate-hangs.md)
 - [Bytes that `read` put into a shared mapping were lost](read-into-mapping.md)
+- [A reader lost its sessions for asking about a lease](reader-is-thrown-out-for-asking.md)
 - [Readers starved the truncation of a large sparse file](readers-starve-truncation.md)
 - [Reading /proc could deadlock the mount](reading-proc-deadlocks.md)
 - [With two servers down, reads missed another machine's stores](reads-pass-unsaved-stores.md)

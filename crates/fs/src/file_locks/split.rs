@@ -48,8 +48,13 @@ impl Client {
 
     pub(crate) async fn inspect_everywhere(&self, inode: InodeId) -> Vec<Inspected> {
         let (set, down) = (inode.set(), self.down(inode.set()));
+        let query = Query::Inspect(vec![inode]);
+        // A faulty writer can make a directory seem to have a lease, and a server would end the session of a mount that asked.
+        if self.role() < query.role() {
+            return Vec::new();
+        }
         let in_reach = set.servers().filter(|server| !down.contains(server));
-        let asked = FuturesUnordered::from_iter(in_reach.map(|it| self.ask(it, Query::Inspect(vec![inode]))));
+        let asked = FuturesUnordered::from_iter(in_reach.map(|it| self.ask(it, query.clone())));
         let answers: Vec<_> = asked.take_until(self.sleep(self.allow(ANSWERED_WITHIN, set))).collect().await;
         let view = |answer| if let Ok(Answer::Inspected(mut views)) = answer { views.pop() } else { None };
         answers.into_iter().filter_map(view).collect()

@@ -351,3 +351,15 @@ fn nothing_that_is_made_while_the_policy_is_turned_off_keeps_it() {
         Ok(())
     });
 }
+
+#[test]
+fn four_servers_give_a_read_only_mount_a_file_whose_writer_has_died() {
+    let mut farm = Farm::new(0);
+    let (file, writer, reader) = (farm.make_file_behind(), farm.mount(), farm.world.add_read_only_node());
+    farm.call(writer, async move |client| write(&client, file, 0..10).await);
+    assert!(farm.call(writer, async move |client| write(&client, file, 10..20).await).0);
+    farm.pass(SECOND);
+    Fault::TwoDown.strike(0, &mut farm.world, &mut farm.rng);
+    farm.world.stop(writer, Stop::PowerCut);
+    assert_eq!(farm.attempt(reader, async move |client| client.stat(file).await).map(|it| it.size), Ok(20));
+}

@@ -122,6 +122,7 @@
 - [A mount without privilege stopped following a file that had been renamed](refresher-lost-the-path.md)
 - [An append through `fdopen` got `EINTR`, and `stdio` dropped its buffer](refused-append.md)
 - [The rest of a long write was refused, and landed all the same](refused-rest-of-a-write-lands.md)
+- [A refused seal undoes the preparations of one that is under way](refused-seal-undoes-a-running-one.md)
 - [A refused start failed the program's writer](refused-start-kills-the-writer.md)
 - [A refused writer kept others from starting a program](refused-writer-blocks-starts.md)
 - [An asynchronous read into a mapping hung its whole mount](reply-waits-for-a-page.md)

@@ -401,6 +401,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 
 **Unfinished**
 
+- [What the fixes for 0.4.0 leave](unfinished/fixes.md)
 - [What the work after 0.3.0 left](unfinished/release.md)
 
 ## Not yet under a subject

@@ -1,6 +1,6 @@
 # Unfinished work
 
-Start with [what the release leaves](release.md). Each other page says what is left of one area: [names](names.md), [hot files](homes.md), [moving load](flow.md), [the servers](server.md), [the mount](mount.md), [drives](drives.md) and [snapshots](snapshots.md).
+Start with [what the fixes for 0.4.0 leave](fixes.md), and then [what the work before them left](release.md). Each other page says what is left of one area: [names](names.md), [hot files](homes.md), [moving load](flow.md), [the servers](server.md), [the mount](mount.md), [drives](drives.md) and [snapshots](snapshots.md).
 
 ## What makes landing hard
 

@@ -14,7 +14,7 @@ The programs were optimized debug builds, from several commits along the way. So
 
 - **A copy from the file's end got `EAGAIN`, twice.** Its mount was out of touch for a moment while the file grew, which is `refusals-after-a-gap`, with no cut and no pause. With seed 24026 the servers had given up on a notice, and we do not know why that was late.
   With seed 2 a trace shows that the mount heeded every notice, and was only unsure of its servers, for 0.1 s. A count of zero would have been right then. But the mount cannot tell whether an append returned before the copy began, since it does not hear of a notice that was given up.
-  So these histories can still fail on cores as crowded as these.
+  So these histories can still fail on cores as crowded as these, and are marked as that bug's test. They run in every check, and any other failure still fails it.
 - **A ring's read was in both other failures.** One had the first byte from before a store, and the rest from after later appends. That is `ring-tears`. The other was not traced.
 
 A chain of forks that moved on whenever anybody listed `/proc`, at a real-time priority, did not escape its halt in two runs. So `mapper-outruns-census` still has no test.

@@ -14,6 +14,7 @@ No implementation can decode three fragments, and promise 3 asks for four server
 | **Count it while another server is away, and no source is to spare** | Chosen |
 
 **The new rule.** No source is to spare if fewer than four others run, or if the stores show that another lacks a commit which this one lacks too. The loss is prolonged only while it still counts,
-so once the set has been whole for 4 s, nothing excuses it. With no other fault beside it, a call is owed its 1 s as before. The tally `disk.unrepairable` shows how seldom the rule applies.
+so once the set has been whole for 4 s, nothing excuses it. It counts only for a call on such an inode, or for a call in a directory whose client has asked about one meanwhile. Our first form excused the whole set, which an independent check found too lax.
+With no other fault beside it, a call is owed its 1 s as before. The tally `disk.unrepairable` shows how seldom the rule applies.
 
 **Not done.** A directory is whole on every server, so three copies could serve it. A server that is starting could be a source 2 s sooner. Both would weaken the rules that keep old stores from outvoting new ones.

@@ -6,6 +6,7 @@
 - [A running mount brought a set back that a restore had dropped](mount-undoes-a-restore-to-before-a-set.md)
 - [A running mount read older bytes than it had been acknowledged](mounts-read-older-bytes.md)
 - [A name that led nowhere could not be removed](names-that-lead-nowhere.md)
+- [A sound set was mended, and could stop for it](needless-mend.md)
 - [What no server can know after a restore](what-a-restore-forgets.md)
 
 ## The others
@@ -34,7 +35,6 @@
 - [A mend passed over disputed directories](mend-skips-disputed-names.md)
 - [A mend without room let files be deleted](mend-without-room.md)
 - [A mount refused a set whose disks had gone back in turn](mount-refuses-a-sound-set.md)
-- [A sound set was mended, and could stop for it](needless-mend.md)
 - [A sound set put its new inodes on one that was unsure](new-inodes-on-an-unsure-set.md)
 - [The manual's nightly backup could miss a write for good](nightly-backup-misses-a-write.md)
 - [Wrong folders on set 0 erased a sound set's snapshots](old-catalog-erases-snapshots.md)

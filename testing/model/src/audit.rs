@@ -10,7 +10,8 @@ use crate::search::{Model, Next, Promise, require};
 pub const MOVED_FILE_STAYS: Promise = "a file that has been moved is not deleted";
 /// The audit is all that can find this out.
 pub const LOSS_IS_FOUND: Promise = "a set that lacks a move passes no audit that began afterwards";
-/// Unless the second set was silent when the session began, or a debt was still on its way there. A clock rules the latter out.
+/// Unless the second set was silent when the session began, or a debt was still on its way there. A clock rules the latter out for a
+/// deciding vote, but not for garbage collection: that is the known issue `revert-beside-a-late-record`.
 pub const OLD_NAME_IS_HIDDEN: Promise = "a new session is not shown a name that has been moved away";
 
 /// The bounds of a search.

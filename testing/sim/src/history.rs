@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use sixfold_fs::Error;
 use sixfold_fs::ops::{Op, Vote};
-use sixfold_protocol::ClientId;
 use sixfold_protocol::snapshot::PAUSE_MAX;
+use sixfold_protocol::{ClientId, InodeId};
 
 use crate::call::{Call, Ending, Handle, Observed, Output};
 use crate::check::{self, Harm, LockContext, Picture, Service, Spell};
@@ -47,6 +47,8 @@ pub(crate) struct History {
     struck: BTreeMap<ClientId, Duration>,
     /// The faults so far, apart from stops and pauses, which the world knows of.
     pub(crate) spells: Vec<Spell>,
+    /// The disks' losses that could not be repaired. Each counts only for the calls that need one of its inodes.
+    losses: Vec<(Spell, Vec<InodeId>)>,
     /// What each snapshot has shown, with the time from its cut's announcement to the instant that it is to be of.
     pub(crate) pictures: Vec<(Range<Duration>, Picture)>,
     reporter: Sender<(TaskId, Ending)>,
@@ -62,6 +64,7 @@ impl History {
             clients: BTreeMap::new(),
             struck: BTreeMap::new(),
             spells: Vec::new(),
+            losses: Vec::new(),
             pictures: Vec::new(),
             reporter,
             endings,
@@ -120,7 +123,7 @@ impl History {
     /// The next call that has ended, provided that it was served as promised.
     pub(crate) fn poll(&mut self, world: &mut World) -> Result<Option<(TaskId, &Observed)>, String> {
         let Ok((task, ending)) = self.endings.try_recv() else { return Ok(None) };
-        let service = self.running[&task].owed(&self.spells, world);
+        let service = self.running[&task].owed(self, world);
         if service.is_tied {
             world
                 .tally
@@ -173,19 +176,22 @@ impl History {
     pub(crate) fn note_unrepairable_losses(&mut self, world: &mut World) {
         for server in Vec::from_iter(world.forgetful()) {
             let absences = absences(world);
-            let spell = check::unrepairable(self.spells.iter().chain(&absences), server, world.now());
-            if let Some(spell) = spell.filter(|_| world.has_no_source_to_spare(server)) {
-                world.tally.add("disk.unrepairable", 1);
-                self.spells.push(spell);
+            let spells =
+                self.spells.iter().chain(&absences).chain(self.losses.iter().map(|(spell, _)| spell));
+            let Some(spell) = check::unrepairable(spells, server, world.now()) else { continue };
+            let inodes = world.left_on_four(server);
+            if !inodes.is_empty() || world.lacks_sources(server) {
+                world.tally.add("disk.unrepairable", u64::from(!inodes.is_empty()));
+                self.losses.push((spell, inodes));
             }
         }
     }
 
     /// Checks that no call that is still under way has taken too long already.
     pub(crate) fn check_waits(&self, world: &World) -> Result<(), String> {
-        self.running.values().try_for_each(|running| {
-            running.end(running.owed(&self.spells, world), Ending::Pending, world).map(drop)
-        })
+        self.running
+            .values()
+            .try_for_each(|running| running.end(running.owed(self, world), Ending::Pending, world).map(drop))
     }
 
     /// Checks each of the `shared` files by itself, and then everything else together. Unless clients
@@ -243,17 +249,29 @@ impl Running {
         }
     }
 
-    fn owed(&self, spells: &[Spell], world: &World) -> Service {
+    fn owed(&self, history: &History, world: &World) -> Service {
         let Caller { node, service, .. } = self.caller;
         if !service.is_tied {
             return service;
         }
         let absences = absences(world);
+        let losses =
+            history.losses.iter().filter(|(_, inodes)| inodes.iter().any(|it| self.needs(*it, world)));
+        let losses = losses.map(|(spell, _)| spell);
         service.and(check::owed(
-            spells.iter().chain(&absences),
+            history.spells.iter().chain(&absences).chain(losses),
             (node, world.servers()),
             self.start..world.now(),
         ))
+    }
+
+    /// A call in a directory also needs the inodes that its names lead to, which only its client's requests show.
+    fn needs(&self, inode: InodeId, world: &World) -> bool {
+        let named =
+            || self.call.places().map(|place| place.dir).chain([self.call.subject()]).map(|it| it.inode);
+        named().any(|it| it == inode)
+            || named().any(InodeId::is_directory)
+                && world.has_asked_about(self.caller.node, inode, self.start)
     }
 
     fn end(&self, service: Service, ending: Ending, world: &World) -> Result<Observed, String> {

@@ -83,6 +83,7 @@ pub(crate) struct World {
     forgetful: Vec<Option<(NodeId, Damage)>>,
     /// When a node was stopped, paused or shut out, and when it then ran again.
     absences: Vec<(NodeId, Duration, Option<Duration>)>,
+    asked_about: rustc_hash::FxHashMap<(NodeId, InodeId), Duration>,
     attacker: Option<Attacker>,
     /// A mount whose requests a test makes invalid.
     pub(crate) forger: Option<NodeId>,
@@ -122,6 +123,7 @@ impl World {
             nodes: Vec::new(),
             forgetful: vec![None; plan.sets],
             absences: Vec::new(),
+            asked_about: Default::default(),
             attacker: None,
             forger: None,
             signed: None,
@@ -454,19 +456,29 @@ impl World {
         self.forgetful.iter().flatten().map(|(server, _)| *server)
     }
 
-    /// Whether this server's repair needs every other that could be a source: fewer than four others run, or one of them
-    /// lacks a commit that this one lacks too.
-    pub(crate) fn has_no_source_to_spare(&self, server: NodeId) -> bool {
-        let set = ServerId(server as u16).set();
+    /// Whether too few of a server's peers run to repair anything.
+    pub(crate) fn lacks_sources(&self, server: NodeId) -> bool {
         let is_running = |other: &NodeId| *other != server && self.running_server(*other).is_some();
+        let set = ServerId(server as u16).set();
         set.servers().map(|it| it.0.into()).filter(is_running).count() < sixfold_protocol::DATA_FRAGMENTS
-            || self.inodes.iter().filter(|inode| inode.set() == set).any(|&inode| {
-                let copy = |server: NodeId| self.running_server(server)?.replica_state(inode);
-                let copies = Vec::from_iter(set.servers().filter_map(|it| copy(it.0.into())));
-                let newest = copies.iter().map(|it| it.committed).max().unwrap_or_default();
-                let lacks = |it: &ReplicaState| it.partial || it.last < newest;
-                copy(server).is_some_and(|it| lacks(&it)) && copies.iter().filter(|it| lacks(it)).count() > 1
-            })
+    }
+
+    /// The inodes of which this server and another both lack a commit. It takes all the other four to read or repair one.
+    pub(crate) fn left_on_four(&self, server: NodeId) -> Vec<InodeId> {
+        let set = ServerId(server as u16).set();
+        let is_left_on_four = |&inode: &InodeId| {
+            let copy = |server: NodeId| self.running_server(server)?.replica_state(inode);
+            let copies = Vec::from_iter(set.servers().filter_map(|it| copy(it.0.into())));
+            let newest = copies.iter().map(|it| it.committed).max().unwrap_or_default();
+            let lacks = |it: &ReplicaState| it.partial || it.last < newest;
+            copy(server).is_some_and(|it| lacks(&it)) && copies.iter().filter(|it| lacks(it)).count() > 1
+        };
+        self.inodes.iter().copied().filter(|inode| inode.set() == set).filter(is_left_on_four).collect()
+    }
+
+    /// Whether a node has sent a request about an inode `since` then. It is known only once a disk has been damaged.
+    pub(crate) fn has_asked_about(&self, node: NodeId, inode: InodeId, since: Duration) -> bool {
+        self.asked_about.get(&(node, inode)).is_some_and(|at| *at >= since)
     }
 
     pub(crate) fn note(&mut self, line: std::fmt::Arguments) {
@@ -486,6 +498,11 @@ impl World {
                 received += 1;
                 self.pass_stage_on(from, id);
                 self.trace.event(now, from, id, &event);
+                if let Event::Request(_, Request::Inode(inode, _)) = &event
+                    && self.forgetful().next().is_some()
+                {
+                    self.asked_about.insert((from, *inode), now);
+                }
                 if let Event::Request(link, request) = &event
                     && !self.admit(from, id, *link, request)
                 {

@@ -15,6 +15,6 @@ No implementation can decode three fragments, and promise 3 asks for four server
 
 **The new rule.** No source is to spare if fewer than four others run, or if the stores show that another lacks a commit which this one lacks too. The loss is prolonged only while it still counts,
 so once the set has been whole for 4 s, nothing excuses it. It counts only for a call on such an inode, or for a call in a directory whose client has asked about one meanwhile. Our first form excused the whole set, which an independent check found too lax.
-With no other fault beside it, a call is owed its 1 s as before. The tally `disk.unrepairable` shows how seldom the rule applies.
+With no other fault beside it, a call is owed its 1 s as before. The rule applies at some moment in 72 of the fixed 1,000 seeds, and has decided about one verdict in 1,000.
 
 **Not done.** A directory is whole on every server, so three copies could serve it. A server that is starting could be a source 2 s sooner. Both would weaken the rules that keep old stores from outvoting new ones.

@@ -254,8 +254,12 @@ impl Client {
 
     /// For a `syncfs`: saves every write, and reports each loss once, or for as long as its writers are open.
     pub async fn save_all_writes(&self) -> Result<()> {
-        let saved = self.await_each(self.list_runs(|_| true)).await;
-        saved.and(self.behind().0.lock().losses.report_all())
+        self.await_every_write().await.and(self.behind().0.lock().losses.report_all())
+    }
+
+    /// Waits until every write is saved or lost, also those whose writers are closed.
+    pub async fn await_every_write(&self) -> Result<()> {
+        self.await_each(self.list_runs(|_| true)).await
     }
 
     fn list_runs<T>(&self, look: impl Fn(&Run) -> T) -> Vec<(InodeId, T)> {

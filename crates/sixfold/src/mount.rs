@@ -237,6 +237,12 @@ pub(crate) fn run(args: &Args) -> Result<()> {
             (leave(args, &unmounter).inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))), Some(signal))
         }
     };
+    // Nobody waits for a mount that has been unmounted. So it keeps its writes through any outage, unless it is stopped too.
+    let has_unsaved_writes = || {
+        let client = connection.client().clone();
+        connection.block_on(async move { client.await_every_write().await }).is_err()
+    };
+    while signal.is_none() && !matches!(ended.try_recv(), Ok(End::Signal(_))) && has_unsaved_writes() {}
     let is_saved = unmounter.save_everything(SAVE_WITHIN);
     logging::hush();
     // `close` would drop the tasks, and so fail their system calls at once. A forwarded write could then be reported as

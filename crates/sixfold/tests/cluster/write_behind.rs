@@ -223,6 +223,23 @@ fn a_mount_that_is_stopped_saves_every_write_that_has_returned() {
 }
 
 #[test]
+fn a_mount_that_is_unmounted_in_an_outage_keeps_its_writes_until_that_ends() {
+    let cluster = cluster();
+    let (mut file, data) = warm_file(&cluster.path(0, "frame"), 0);
+    file.sync_all().unwrap();
+    (0..2).for_each(|server| cluster.pause(Node::Server(server)));
+    // A busy machine may have let the run end by now.
+    let returned = data.len() + file.write(b"early").unwrap_or(0);
+    drop(file);
+    rustix::mount::unmount(cluster.path(0, ""), rustix::mount::UnmountFlags::DETACH).unwrap();
+    // That is longer than a stop waits.
+    thread::sleep(Duration::from_secs(12));
+    signal_servers(&cluster, Signal::CONT);
+    eventually("the mount ends", || cluster.pid(Node::Client(0)).is_none());
+    assert!(fs::metadata(cluster.path(1, "frame")).unwrap().size() >= returned as u64);
+}
+
+#[test]
 fn a_rename_saves_the_stores_into_its_file() {
     let cluster = cluster();
     let (mapped, mut stored) = warm_file(&cluster.path(0, "draft"), 0);

@@ -73,7 +73,8 @@ pub struct SaveWrites {
 
 impl Operation for SaveWrites {
     type Output = ();
-    const PROPERTIES: Properties = Write::PROPERTIES;
+    // Other machines wait for these, and the lease of a client that reaches four servers never lapses.
+    const PROPERTIES: Properties = Properties { tries_any_home: true, ..Write::PROPERTIES };
 
     fn properties(&self) -> Properties {
         let ends = self.spans.len().saturating_sub(1) * 2 * STRIPE;

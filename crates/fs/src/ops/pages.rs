@@ -172,6 +172,7 @@ impl Operation for EndPageLease {
     const PROPERTIES: Properties = Properties {
         jumps_queue: true,
         needs_no_credit: true,
+        tries_any_home: true,
         waits_for_room: true,
         ..Properties::IDEMPOTENT_WRITE
     };

@@ -218,6 +218,21 @@ fn four_servers_give_a_file_whose_writer_has_died_or_has_saved_all() {
 }
 
 #[test]
+fn a_writer_that_misses_two_servers_saves_through_a_home() {
+    on_cases(12, |seed| {
+        let mut farm = Farm::new(seed);
+        let (reader, render) = (farm.mount(), Render::start(&mut farm, 20_000));
+        let missed = both_ways((0..2).map(|it| (render.writer, (seed as usize + it) % SET_SIZE)));
+        farm.world.network.block(&missed);
+        farm.pass_some_of(SECOND);
+        let look = render.look(&mut farm, reader);
+        farm.wait(look, 10 * SECOND).ok_or("a reader hangs")??;
+        farm.world.network.unblock(&missed);
+        render.finish(&mut farm, Vec::new())
+    });
+}
+
+#[test]
 fn snapshots_lose_and_hide_no_write() {
     on_cases(20, |seed| {
         let mut farm = Farm::new(seed);

@@ -17,6 +17,7 @@
 - [Plain calls were taken for hidden ones](plain-calls-taken-for-hidden.md)
 - [Positions stayed wrong after appends had overlapped](racing-appenders.md)
 - [With two servers down, reads missed another machine's stores](reads-pass-unsaved-stores.md)
+- [Another machine's rename passes a stalled writer's unsaved writes](rename-elsewhere-passes-writes.md)
 - [A restart let a running program be overwritten](restart-forgets-a-running-program.md)
 - [Calls on a mapped file take over a second on busy cores](slow-turns-on-busy-cores.md)
 - [A kernel goes on showing a sealed tree that is gone](stale-sealed-tree.md)
@@ -69,6 +70,7 @@
 - [A late notice outranked a newer answer, and a write after `lseek` destroyed data](late-notice.md)
 - [A late `stat` of a closed file zeroed a page](late-stat-zeroes-a-page.md)
 - [A list of small buffers through libaio tore a stripe](libaio-list-tears-a-stripe.md)
+- [A writer that missed two servers held its files for as long](limping-writer-holds-its-files.md)
 - [A ring's linked entry passed for the plain call before it](linked-ring-entry-passes-for-a-plain-call.md)
 - [Two machines could use one LMDB database at once](lmdb-across-machines.md)
 - [Freeing a lock file saved no stores](lock-file-saves-no-stores.md)

@@ -118,11 +118,13 @@
 - [Bytes that were read ahead outlived their lease](read-ahead-outlives-its-lease.md)
 - [A truncation deadlocked with a read into a mapping](read-into-mapping-beside-ftruncate-hangs.md)
 - [Bytes that `read` put into a shared mapping were lost](read-into-mapping.md)
+- [A reader lost its sessions for asking about a lease](reader-is-thrown-out-for-asking.md)
 - [Readers starved the truncation of a large sparse file](readers-starve-truncation.md)
 - [Reading /proc could deadlock the mount](reading-proc-deadlocks.md)
 - [A mount without privilege stopped following a file that had been renamed](refresher-lost-the-path.md)
 - [An append through `fdopen` got `EINTR`, and `stdio` dropped its buffer](refused-append.md)
 - [The rest of a long write was refused, and landed all the same](refused-rest-of-a-write-lands.md)
+- [A refused seal undoes the preparations of one that is under way](refused-seal-undoes-a-running-one.md)
 - [A refused start failed the program's writer](refused-start-kills-the-writer.md)
 - [A refused writer kept others from starting a program](refused-writer-blocks-starts.md)
 - [An asynchronous read into a mapping hung its whole mount](reply-waits-for-a-page.md)

@@ -19,6 +19,15 @@ Each `write` is a commit. A 2K EXR with scanline compression is 1,501 writes, an
 
 Each run costs two more log entries, and its first early write waits for one of them.
 
+We timed small writes through a mount, alternately, in debug builds on four cores of a machine whose load average was 100 to 310. The runs differ by more than the builds do, so they show only that no cost is large. A third run with the lease ran out of time under that load.
+
+| Medians | Without the lease | With it |
+|---|---|---|
+| A write of 1,000 bytes, among 60,000 | 231, 258, 186 µs | 217, 285 µs |
+| A file of 1,500 writes of 4,000 bytes | 727, 656, 424 ms | 381, 979 ms |
+| A file of 20 writes | 11, 11, 46 ms | 8, 56 ms |
+| Another machine's `stat` of unsaved writes | 11, 9, 13 ms | 4, 11 ms |
+
 The lease could ride on the first and the last piece. But the repeat of a last piece that has landed could then meet a rival's lease, and be taken for a loss. So it has entries of its own, and no `close` waits for the second.
 
 ## Why a count

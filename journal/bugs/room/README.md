@@ -6,6 +6,7 @@
 - [With two servers down, each refused change blocked its directory for 5 s](each-refusal-waits.md)
 - [A burst of writes jammed a set of small disks](jam.md)
 - [`ENOSPC` just before the room came back](late-room.md)
+- [A mapping filled a sparse file past any quota](mapping-passes-quota.md)
 - [`ENOSPC` on a disk that was not full](reclaiming.md)
 - [A salvage filled a rejected disk, and had no way out](salvage-fills-a-rejected-disk.md)
 
@@ -19,7 +20,6 @@
 - [One full server emptied `df`, while writes went on](full-server-empties-df.md)
 - [The fullest server never catches up after a truncation](full-server-stays-behind.md)
 - [Links used up the reserve, and then nothing could be deleted](links-use-the-reserve.md)
-- [A mapping filled a sparse file past any quota](mapping-passes-quota.md)
 - [`status` called a set healthy just after `ENOSPC`](nearly-full-set.md)
 - [A disk without free inodes gave `EIO`, and not `ENOSPC`](no-inodes.md)
 - [Two damaged stores on disks over half full never healed, and `status` gave advice that could not work](no-room-beside-a-damaged-store.md)

@@ -17,4 +17,5 @@ The reading of the code had found the first and the last. With only those fixed,
 While leaders are told of room, a server takes any entry, or they would send it again and again. A recovery that does not fit waits, and so does its file, until something else is deleted. That is `burst-waits-on-a-small-disk`.
 A cure needs a recovery that sends only the fragments that are lacking. With the whole reserve of 1 GiB, a burst would have to put 450 MiB on each server before the leaders hear of it.
 
-We did not repeat the real run with mappers.
+The real run was repeated for 0.4.0: four mappers on two mounts filled disks of 64 MiB three times. None hung or lost a page, every disk kept 6.9 MiB or more, and `rm` gave the room back.
+The jam had shown in one run of nine, so that is weak evidence.

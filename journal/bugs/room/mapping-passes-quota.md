@@ -9,6 +9,6 @@ That is 16 MiB within a quota. Over it, a file gets 1 MiB, since a page-in does 
 
 **Cost.** In a volume with quotas, one request for each 16 MiB of blank pages of a writable mapping, and within a project a sweep too; reasoned, not measured. A load from a hole gets `SIGBUS` if its mapping is writable, and the file has changed since its tree reached the quota.
 
-**What is left.** Each sparse file that was made earlier can still take 1 MiB.
+**What is left.** Each sparse file that was made earlier can still take 1 MiB. That is `each-sparse-file-passes-a-quota`.
 
 **Test.** `a_quota_refuses_stores_into_holes_and_lets_loads_go_on`.

@@ -387,6 +387,7 @@ The code of designs that lost, or were not finished, is kept in [patches](#patch
 - [The record under faults, after the fixes for lost data](experiments/checking-the-fixes-of-0.3.md)
 - [Did the tests get weaker on the way to 0.3.0?](experiments/checking-the-tests-of-0.3.md)
 - [The promises of 0.3.0, checked by somebody who wrote none of it](experiments/checking-release-0.3.md)
+- [What a round of bug fixes cost](experiments/cost-of-the-fixes.md)
 - [Independent checks of true sizes, and of the operator's tools](experiments/checking-true-sizes-and-the-tools.md)
 - [Fault tests with real processes](experiments/fault-tests.md)
 - [Faults under the peak](experiments/faults-under-the-peak.md)

@@ -1,6 +1,6 @@
 # What the fixes for 0.4.0 leave
 
-The losses of snapshots, drives, write-behind, seals, backups and gateways that checks of 0.3.0 found are fixed, and so are the bugs beside truncations. [The known issues](../../docs/known-issues.md) have what is open.
+The losses of snapshots, drives, write-behind, seals, backups and gateways that checks of 0.3.0 found are fixed, and so are the bugs beside truncations. [The known issues](../../docs/known-issues.md) have what is open, and [one page](../experiments/cost-of-the-fixes.md) has what they cost.
 
 ## Next
 
@@ -10,6 +10,9 @@ The losses of snapshots, drives, write-behind, seals, backups and gateways that 
 4. **Two seals at once** can [undo each other's preparations](../bugs/mount/refused-seal-undoes-a-running-one.md).
 5. **No independent check has seen** the last cures: those of [the restore](../bugs/restores/gaps-in-the-new-restore.md), of [draining drives](../bugs/room/draining-drives-delete-all-snapshots.md) and of [sealed files under `root-squash`](../bugs/security/squashed-root-loses-sealed-files.md).
 6. **A server without its drives** is refused at its start. No test has one whose drive stays away for over ten minutes, and is then rebuilt onto too small a flash, beside scheduled snapshots.
+7. **Not seen to pass:** the old case of a large deletion's memory without snapshots, which ran out of time; a full set that is emptied on ext4 or XFS; and loads beside truncations without stores, of which 2 of 47,457 failed on an early build.
+8. **20,000 new seeds.** [Far fewer](../experiments/new-seeds.md) have run, and nearly all before the fixes for full sets and write-behind were merged.
+9. **Many new tests have not been seen to fail** with their fix taken out, above all those of full sets and of expiry. The latter have planted bugs, which have not been run. No independent check has seen the cures for a limping writer and for `umount` in an outage.
 
 ## Leads, each seen once
 

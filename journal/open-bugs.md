@@ -17,6 +17,7 @@
 - `early-erofs`: A change of names right after an `EROFS` does not wait 5 s for the servers. While two servers refuse connections, a change of names that begins within 0.1 s of another's `EROFS` gets its own after 0.2 s, even if they are back a second later. [The cause](../journal/bugs/room/each-refusal-waits.md).
 - `false-enospc`: A full set can give `ENOSPC` just before its room comes back. For 0.7 s after another machine has closed a file without a name, a write [does not wait](../journal/bugs/room/late-room.md) for that room. Heavy random overwrites can also meet `ENOSPC` with [a few percent of the disk dead](../journal/bugs/room/reclaiming.md).
 - `first-drive-may-be-bare`: `drive add` takes a bare mount point for a first drive on the data folder's disk. It [looks like a trial](../journal/bugs/commands/drive-commands-misjudge-folders.md), so the command only says that nothing is mounted. The files then fill that disk. It has no test yet.
+- `full-start-cannot-be-mounted`: If three servers start with no byte free just after a change, its folder can give `EIO` until they have room. If a set is killed just after a change of names, and three of its servers start on disks with no byte free, that folder can give `EIO`. If it is the top, no mount starts. With all six full, a listing has taken a minute. Nothing is lost. It has no test yet.
 - `gateway-handles-go-stale`: NFS handles of sealed files and of files in snapshots go stale. The handle of a file in a snapshot or a sealed tree gives `ESTALE` on another gateway, or once the kernel has dropped that file. [The cause](../journal/bugs/gateways/gateway-handles-go-stale.md).
 - `hidden-calls-refused`: Reads and writes through `io_uring` get `EOPNOTSUPP`, and so do most of those of other hidden callers. A mount refuses the [calls that it cannot see](../docs/guarantees.md#hidden-callers): reads and writes through `io_uring`, another hidden caller's writes, its reads unless `kernel.io_uring_disabled` is 2, and a hidden `ftruncate` to the size that the file has just had. After a cut or a pause, such a caller's reads can get `EAGAIN` and its locks `ENOLCK`. [The reasons](../journal/decisions/refusing-rings.md).
 - `hole-beside-a-mapping`: A hole is refused in a file that another thread on the machine has mapped and could store into. `fallocate` refuses to punch or zero a range with `EOPNOTSUPP` while this machine has the file open with `O_RDWR`, once another thread here has used it through a mapping, `sendfile` or `splice`. If that first happens during the call, the hole is made and the call gets `EINTR`. [Why](../journal/bugs/mount/store-after-copy-or-hole.md).
@@ -24,6 +25,7 @@
 - `listing-fails-while-another-set-is-down`: A folder cannot be listed if another set went down during a move from it to that set. If a set goes down while a name is being moved there from another, the folder that it leaves gives `EIO` to `readdir` and `utime` until that set is back, although its own set is sound.
 - `locked-set-stops-others`: A file lock in a set that is down stops its machine's calls on all sets. While the set of a locked file is out of reach, the calls of that machine's mounts on sound sets wait, and then fail. If the set returns with four servers, only the lock's own mount reads again. [Why](../journal/decisions/one-sets-outage.md#a-mount-with-a-file-lock-in-the-set-that-is-down).
 - `lone-set-is-read-only`: A set that starts while another is down takes no change. If five or six servers of a set restart while another set is down, changes give `EROFS`. The set cannot tell a power cut from a restore. [Why](../journal/decisions/stopping-in-doubt.md#a-set-that-starts-cold).
+- `mapping-outgrows-a-full-quota`: A program can grow a mapped file past a full quota, 1 MiB at a time. A hole of 4 KiB, or an old mtime, lets a mapped file take another 1 MiB at a full quota, again and again. A load through a read-only mapping has once got `SIGBUS` there, beside a writable one. It has no test yet.
 - `mount-brings-a-set-back`: A running mount undoes a restore to before a set was added. If the whole volume is taken back to before `volume add-set`, a mount that still runs tells the servers of that set again. They then wait for it, and every change gives `EROFS` until `sixfold heal --admit`. [Why](../journal/bugs/restores/mount-undoes-a-restore-to-before-a-set.md).
 - `mount-refuses-sound-set`: A mount can refuse a set that has all its writes. If two disks go back by a moment, a mount that had just written gives `EIO` on that set, even if its write has survived. [The cause](../journal/bugs/restores/mounts-read-older-bytes.md).
 - `moved-folder-fails-with-the-roots-set`: A moved working directory gives `EIO` while a set above it is down. If another machine moves a working directory while a set with one of the directories above it is down, calls in it give `EIO` until that set is back.
@@ -39,6 +41,7 @@
 - `readers-lock-fails-in-a-split-set`: While servers cannot reach each other, a read-only credential gets no lock, nor past a dead machine's. Only a server can commit such a credential's lock, or let the lock in its way lapse. While no server reaches four peers, its lock calls fail or go on waiting, although its mount reaches all six. [Why](../journal/bugs/file-locks/dead-lock-outlasts-a-split-of-servers.md).
 - `refusals-after-a-gap`: A copy or a lock from the end can be refused if its file grew while the mount was out of touch. If a file grows while this mount is cut off, paused or starved of processor time, a `copy_file_range` from its old end gets `EAGAIN`, also on a `hard` mount. A lock from `SEEK_END` that reaches back further than the old size gets `EINVAL`. [The cause](../journal/bugs/mount/gaps-in-the-fence.md).
 - `refused-seal-undoes-a-running-one`: If two `seal` commands work on one tree at once and one is refused, the other can miss a writer or stop half way. A refused `seal` undoes its preparations, and with them those of another that is under way in the same tree. That one can then seal a file that is open for writing, whose writer gets `EPERM`, or be refused with the tree half sealed. It has no test yet.
+- `restart-ends-the-right-to-save`: At a full quota, a file that was emptied just before the servers restarted cannot be saved again. A restarted server first reports no full quota, so its next report passes for a new overdraft. A file that was emptied before then gets `EDQUOT`, and stays empty. It has no test yet.
 - `samba-leaves-a-flush-unanswered`: Samba does not answer a flush that has failed. If writes to a write-behind tree are lost, Samba gives no answer to the client's flush, in place of an error. [The cause](../journal/bugs/gateways/samba-leaves-a-flush-unanswered.md). It has no test yet.
 - `samba-misses-a-replaced-name`: Samba can fail to open a name that another machine is replacing. An open through Samba can get `OBJECT_NAME_NOT_FOUND` while another machine renames a file onto that name. [The cause](../journal/bugs/gateways/samba-misses-a-replaced-name.md).
 - `samba-reader-stops-all`: With a `read-only` credential, one ousted SMB reader stops all Samba's users. On a gateway with a `read-only` credential, all Samba's users get errors when a writer ousts one's lock. [The cause](../journal/bugs/gateways/samba-reader-stops-all.md). It has no test yet.

@@ -14,6 +14,11 @@ The losses of snapshots, drives, write-behind, seals, backups and gateways that 
 8. **20,000 new seeds.** [Far fewer](../experiments/new-seeds.md) have run, and nearly all before the fixes for full sets and write-behind were merged.
 9. **Many new tests have not been seen to fail** with their fix taken out, above all those of full sets and of expiry. The latter have planted bugs, which have not been run. No independent check has seen the cures for a limping writer and for `umount` in an outage.
 
+## Tests that a second reader found too lax
+
+- `a_set_starts_and_is_read_with_no_byte_free_and_goes_on_once_there_is_room` was changed after it had failed, and now frees two reserves before it deletes. It should delete with half a reserve, as it first did, and only then free more. If that fails, it is a bug.
+- The simulator's rule for [a loss that cannot be repaired](../bugs/checks/unrepairable-loss.md) excuses a call's failure or wait even if the server that is away is not one of the inode's four holders. It should demand that. It excuses no wrong answer.
+
 ## Leads, each seen once
 
 - `link` from a name that nobody removes gave `ENOENT`, with no fault. The kernel may subtract a link twice.

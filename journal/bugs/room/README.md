@@ -19,7 +19,9 @@
 - [With drives draining on two servers, every scheduled snapshot went, and no room came](draining-drives-delete-all-snapshots.md)
 - [One full server emptied `df`, while writes went on](full-server-empties-df.md)
 - [The fullest server never catches up after a truncation](full-server-stays-behind.md)
+- [Servers that start with no byte free can leave the top directory unreadable](full-start-cannot-be-mounted.md)
 - [Links used up the reserve, and then nothing could be deleted](links-use-the-reserve.md)
+- [A mapping still grows a file past a full quota](mapping-outgrows-a-full-quota.md)
 - [`status` called a set healthy just after `ENOSPC`](nearly-full-set.md)
 - [A disk without free inodes gave `EIO`, and not `ENOSPC`](no-inodes.md)
 - [Two damaged stores on disks over half full never healed, and `status` gave advice that could not work](no-room-beside-a-damaged-store.md)
@@ -29,6 +31,7 @@
 - [One server's trouble deleted every scheduled snapshot](one-server-deletes-every-snapshot.md)
 - [An open backup deleted its scheduled snapshots](open-backup-deletes-its-snapshots.md)
 - [With one server down, the quarantine gives a false `ENOSPC`](quarantine-fills-the-disk.md)
+- [A restart of the servers ends a file's right to be saved again](restart-ends-the-right-to-save.md)
 - [Restoring a removed show deleted the snapshot that it came from](restore-destroys-its-own-snapshot.md)
 - [Saving a file at a full quota left it empty](save-at-the-quota.md)
 - [Two cut links stopped the schedule, and nothing said so](schedule-stops-silently.md)

@@ -8,15 +8,14 @@ The losses of snapshots, drives, write-behind, seals, backups and gateways that 
 2. **Not done for full sets:** `salvage-fills-a-rejected-disk`, and `silent-munmap` on a set that has spent its reserve.
 3. **Old folders can still pass their drives** in two ways, and a kept store that is moved loses its large files.
 4. **Two seals at once** can [undo each other's preparations](../bugs/mount/refused-seal-undoes-a-running-one.md).
-5. **No independent check has seen** the last cures: those of [the restore](../bugs/restores/gaps-in-the-new-restore.md), of [draining drives](../bugs/room/draining-drives-delete-all-snapshots.md) and of [sealed files under `root-squash`](../bugs/security/squashed-root-loses-sealed-files.md).
+5. **No independent check has seen** the last cures, beyond their own scripts: those of [the restore](../bugs/restores/gaps-in-the-new-restore.md), of [draining drives](../bugs/room/draining-drives-delete-all-snapshots.md) and of [sealed files under `root-squash`](../bugs/security/squashed-root-loses-sealed-files.md).
 6. **A server without its drives** is refused at its start. No test has one whose drive stays away for over ten minutes, and is then rebuilt onto too small a flash, beside scheduled snapshots.
 7. **Not seen to pass:** the old case of a large deletion's memory without snapshots, which ran out of time; a full set that is emptied on ext4 or XFS; and loads beside truncations without stores, of which 2 of 47,457 failed on an early build.
 8. **20,000 new seeds.** [Far fewer](../experiments/new-seeds.md) have run, and nearly all before the fixes for full sets and write-behind were merged.
 9. **Many new tests have not been seen to fail** with their fix taken out, above all those of full sets and of expiry. The latter have planted bugs, which have not been run. No independent check has seen the cures for a limping writer and for `umount` in an outage.
 
-## Tests that a second reader found too lax
+## A check that a second reader found too lax
 
-- `a_set_starts_and_is_read_with_no_byte_free_and_goes_on_once_there_is_room` was changed after it had failed, and now frees two reserves before it deletes. It should delete with half a reserve, as it first did, and only then free more. If that fails, it is a bug.
 - The simulator's rule for [a loss that cannot be repaired](../bugs/checks/unrepairable-loss.md) excuses a call's failure or wait even if the server that is away is not one of the inode's four holders. It should demand that. It excuses no wrong answer.
 
 ## Leads, each seen once

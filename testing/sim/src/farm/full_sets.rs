@@ -189,8 +189,9 @@ fn a_set_starts_and_is_read_with_no_byte_free_and_goes_on_once_there_is_room() {
             assert_eq!(set.unlink(name(1)), Err(FULL));
         }
         set.assert_first_snapshot_is_whole();
-        set.leave(2 * RESERVE);
+        set.leave(RESERVE / 2);
         assert_eq!(set.unlink(name(1)), Ok(()));
+        set.leave(2 * RESERVE);
         set.restart();
         set.farm.await_health()
     });

@@ -51,6 +51,7 @@
 - `snapshot-reads-fail-in-an-overload`: Many reads of a snapshot at once can get `EIO` on a slow link. Reads of snapshots take no credit, and fail after 20 s however busy the link is. They also hold up that mount's other calls. `snapshot restore` needs about 50 Mbit/s.
 - `sound-set-needs-operator`: A disk that has gone back twice may need an operator, within the fault budget. If a disk goes back by a moment, and is restored to its lost state after three peers have been rebuilt, its server waits for an operator. So does a set if three disks go back in turn while the only peer that had heard them is away. [Why](../journal/decisions/diverged-stores.md#what-is-left).
 - `spent-reserve`: With one disk full and another server down, deleting gives `ENOSPC`. If another program fills one disk of a set, and a second server is down or as full, deletions get `ENOSPC` like all other changes.
+- `stale-drive-status`: `status` can call a replaced drive missing. `status` can go on calling a replaced drive missing, beside the new one of the same name, and sound fragments unbuilt. This was seen on 0.3.0, and has not been run since. It has no test yet.
 - `stat-of-a-moving-folder-is-stale`: `lstat` of a folder that several machines keep moving can give `ESTALE`. About one `lstat` in a hundred fails, if its own machine and others keep exchanging that folder between parents.
 - `submount-detached`: A mount on a file is detached if another machine renames that file. A file that is bound over one of the volume's is detached when another machine renames the one beneath. On a local disk it follows.
 - `thread-for-each-connection`: Twenty sets do not start on one machine with 32,768 process ids. A server has a thread for each connection that it makes. `dev up --sets 20` has failed at its 72nd server, and 1,500 clients in one process have got `EIO`. It has no test yet.
@@ -92,6 +93,7 @@
 - `slow-link-holder`: A writer on a slow link holds a file's other users up for seconds. While a mount sends a large write over a slow link, others wait up to 6.5 s for that file. [The cause](../journal/bugs/overload/slow-link-fails-large-writes.md).
 - `slow-rolling-restart`: A call can take just over 1 s in a rolling restart on busy cores. While the servers were [restarted in turn](../journal/bugs/log/slow-rolling-restart.md) on cores that other work kept busy, one call in six runs took 1.004 s, where 1 s is promised. It has no test yet.
 - `slow-turns-on-busy-cores`: On busy cores, calls on a file that several machines map and truncate can take over a second. If three machines keep storing into a file, or loading from it, while they write and truncate it, one call can need several turns at its page lease. On overloaded cores that has taken over 2 s. [What was tried](../journal/bugs/mount/slow-turns-on-busy-cores.md).
+- `snapshots-data-stays-on-flash`: What only a snapshot holds can stay on flash until that is nearly full. Large files that were deleted within half a minute, and that a snapshot has, do not move to the drives until the flash is short of room. Nor do a rebuilt server's snapshots. This was seen on 0.3.0, and has not been run since. It has no test yet.
 - `split-servers-slow-renames`: While no server reaches another, a rename takes 4 s. If the mounts reach all servers, and those cannot reach each other, a rename has taken 3.7 s. It has no test yet.
 - `subfolder-crawls-while-another-set-is-down`: On a `subfolder` mount, each step of a path takes 0.75 s while a set above is down. On a `subfolder` mount, each step of a path waits 0.75 s while a set with one of the directories above it is down, also if the path itself is on a sound set.
 - `truncation-behind-a-long-write`: A truncation waits for all of another machine's long write to its file. If one machine writes hundreds of MiB in one call, a truncation of that file elsewhere waits until the call returns, as on a local disk. So do the file's other writers. [Why](../journal/decisions/limits.md#what-fell).
